@@ -98,9 +98,6 @@ def test_a_reply_does_not_cross_to_a_region_that_goes_just_after_its_own():
     assert len(client.placements) == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only a region that is wholly going is drained."
-)
 def test_a_long_reply_leaves_well_before_the_end_though_one_pod_of_eight_has_no_notice():
     rig = Rig(decode=8, regions=2, gbps=100, **SMALL_KV)
     rig.run_for(10)

@@ -93,7 +93,10 @@ class Dispatcher:
                 self._note_giving_way(stream, quota_status, now_s)
             may_start &= quota_status is not QuotaStatus.FULL
         if not (may_start and self._offers.make(stream, urgency, due_s, now_s)):
-            stream.avoid.clear()
+            # It may have only one pod to decode on, which is no reason to trust a prefill pod that failed it.
+            pods = stream.pool.cluster_state.pods
+            decoders = {name for name in stream.avoid if name in pods and pods[name].load.decodes}
+            stream.avoid -= decoders or set(stream.avoid)
             pause_s = WAIT_S * min(1.5 ** min(stream.waits, 6), 8)
             stream.waits = min(stream.waits + 1, MAX_COUNTED_WAITS)
             self._recover_later(stream, pause_s)
@@ -205,6 +208,7 @@ class Dispatcher:
                 stream.avoid = {sender}
                 plans = None
                 if leaving := stream.pool.cluster_state.pods.get(stream.pods[0]):
+                    stream.avoid |= stream.pool.evacuation.pods_closed_to_streams_of(leaving)
                     planner = stream.pool.planner
                     plan = planner.plan_handover if migrate.can_wait else planner.plan_migration
                     plans = partial(plan, leaving=leaving, attempt=attempt)

@@ -198,18 +198,22 @@ def test_a_region_that_starts_empty_is_rented_decode_pods_on_which_a_stalled_rec
     assert run_seed(715_303_614).breaches == []
 
 
-_HELD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its own hedge holds the memory.")
-
-
-@pytest.mark.parametrize("blocks", [200, pytest.param(100, marks=_HELD)])
-def test_a_stalled_recovery_is_made_again_on_the_only_decode_pod(blocks):
+@pytest.mark.parametrize("blocks", [200, 100])
+@pytest.mark.parametrize("is_recovery", [False, True])
+def test_a_stalled_attempt_is_made_again_on_the_only_decode_pod(blocks, is_recovery):
+    """A pod keeps a recovery with a near deadline until it is needed, and a first attempt only for seconds."""
     rig = Rig(decode=1, prefill=2, memory_bytes=memory_of(blocks))
     client = rig.ask(72 * BLOCK_TOKENS, deadline_s=60)
     while not client.accepted:
         rig.run_for(0.001)
-    stalled = client.placements[0].prefill_pod
+    if is_recovery:
+        (scheduler,) = rig.schedulers()
+        scheduler.dispatcher.fail_over(*scheduler.sequencer.by_request.values(), None)
+        while len(client.placements) < 2:
+            rig.run_for(0.001)
+    stalled = client.placements[-1].prefill_pod
     rig.tamper = lambda sender, to, message: None if sender == stalled and "-pod-" in to else message
-    rig.run_for(61)
+    rig.run_for(25)
     assert client.outcome == "length"
 
 

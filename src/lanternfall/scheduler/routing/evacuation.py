@@ -23,17 +23,24 @@ _TURNS_S = 30.0
 _DRAIN_EVERY_S = 4  # A pod moves a few streams each time that it is asked.
 
 
+def _soon_s(leaving: PodState | None) -> float:
+    return min((leaving and leaving.load.gone_in_s) or inf, NOTICE_DRAIN_S + _TURNS_S) + NOTICE_MIGRATIONS_S
+
+
 class Evacuation:
     def __init__(self, cluster_state: ClusterState) -> None:
         self._cluster_state = cluster_state
         # For each region most of whose pods have a notice: the odds that a turn leaves it.
         self.odds: dict[RegionState, float] = {}
         self._last_gone_in_s: dict[RegionState, int] = {}  # For each region all of whose pods have one.
+        self._draining: list[
+            PodState
+        ] = []  # The pods with a notice in those regions whose last minute has come.
         self._seconds = 0
 
     def review(self) -> None:
         """Called each second."""
-        self.odds, self._last_gone_in_s = {}, {}
+        self.odds, self._last_gone_in_s, self._draining = {}, {}, []
         for region in self._cluster_state.regions.values():
             if not any(pod.load.gone_in_s for pod in region.pods):
                 continue
@@ -43,19 +50,23 @@ class Evacuation:
             if 2 * len(notices_s) > len(pods):
                 left_s = max(median_low(notices_s) - NOTICE_DRAIN_S, _TURNS_S)
                 self.odds[region] = _TURNS_S / left_s * len(notices_s) / len(pods)
+                if left_s <= _TURNS_S:
+                    self._draining += [pod for pod in pods if pod.load.gone_in_s]
                 if len(notices_s) == len(pods):
                     self._last_gone_in_s[region] = max(notices_s)
 
     def closed_to_streams_of(self, pod: PodState | None) -> list[RegionState]:
         """The regions whose pods will all be gone within about a minute, and hardly later than that one."""
-        limit_s = min((pod and pod.load.gone_in_s) or inf, NOTICE_DRAIN_S + _TURNS_S) + NOTICE_MIGRATIONS_S
-        return [region for region, gone_in_s in self._last_gone_in_s.items() if gone_in_s <= limit_s]
+        return [region for region, gone_in_s in self._last_gone_in_s.items() if gone_in_s <= _soon_s(pod)]
+
+    def pods_closed_to_streams_of(self, pod: PodState | None) -> set[str]:
+        """The same for single pods, where a few of their neighbours are staying."""
+        return {each.name for each in self._draining if 0 < each.load.gone_in_s <= _soon_s(pod)}
 
     def pods_to_drain(self) -> list[PodState]:
         """Called each second. Long replies have no next turn in time, and must not all move at the last moment."""
         self._seconds += 1
-        regions = [] if self._seconds % _DRAIN_EVERY_S else [r for r, odds in self.odds.items() if odds >= 1]
-        return [pod for region in regions for pod in region.pods if pod.load.streams]
+        return [] if self._seconds % _DRAIN_EVERY_S else [pod for pod in self._draining if pod.load.streams]
 
     def regions_to_leave(self, routing: RoutingRequest, residency: Residency | None) -> list[RegionState]:
         """Those that a long context should avoid, if it may use a region that is staying."""

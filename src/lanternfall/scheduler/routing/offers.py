@@ -70,6 +70,7 @@ class Offers:
         output_tokens = self._counters.expected_output_tokens(stream.request)
         stream.pool.planner.freshen(urgency)
         routing = routing_for(stream, context, urgency, due_s, output_tokens, now_s)
+        routing.has_stalled = stream.has_stalled
         if (plan := self._plan(stream, routing, plans or stream.pool.planner.plan)) is None:
             return False
         if urgency <= Urgency.MIGRATE:

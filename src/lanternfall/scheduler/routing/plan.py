@@ -32,6 +32,9 @@ class RoutingRequest:
     can_wait: bool = False  # If there is no plan now, it will be asked for again while it still has slack.
     may_pay_egress: bool = True  # For moving KV cache between regions, if no other plan will do.
     is_late: bool = False  # It is new, urgent work that can no longer meet its TTFT SLO.
+    has_stalled: bool = (
+        False  # Its last attempt's KV cache never came, so it avoids those pods as sources too.
+    )
     busy_pod: str = ""  # It is to be avoided only for its queue, which a recovery's export would not wait in.
     # Pods are asked if they could be on time at best, whatever their queues. It has no time to wait for better.
     is_hopeful: bool = False

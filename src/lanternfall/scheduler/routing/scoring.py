@@ -292,7 +292,8 @@ class Pricing:
             way := transfer_cost(self._cluster_state, source, pod, blocks * BLOCK_TOKENS, routing.budget_s)
         ):
             return None
-        if _is_too_slow(routing, way, source, pod, blocks * BLOCK_TOKENS):
+        is_suspect = routing.has_stalled and source.name in routing.avoid
+        if is_suspect or _is_too_slow(routing, way, source, pod, blocks * BLOCK_TOKENS):
             return None
         wait_s, usd = 0.0, way.usd
         if not pod.timing.keeps_every_copy:  # Otherwise `_server_usd` prices the copy, however it is made.

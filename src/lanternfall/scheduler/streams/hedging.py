@@ -156,12 +156,17 @@ class Hedging:
                 self._lifecycle.return_to_hedge(stream, hedge)
 
     def on_no_memory(self, stream: Stream, decode_pod: str) -> None:
-        """Gives up a first attempt that keeps its successor out of that pod, while it waits for a stopped one."""
+        """Gives up a first attempt that keeps its successor out of that pod, while it waits for another.
+
+        That one must have stopped, or have been overdue for a good share of the time that is left.
+        """
         first, pods = stream.hedge or stream, stream.pool.cluster_state.pods
         if first.pods[:1] != (decode_pod,) or self._sequencer.position(stream) > first.context_made:
             return
+        now_s, hedge = self._io.now_s(), stream.hedge
+        is_stalled = hedge and now_s - hedge.since_s > _MAX_WAITED_SHARE * (stream.request.deadline_s - now_s)
         for name in first.pods[1:]:
-            if name not in pods or not pods[name].up or pods[name].is_crawling:
+            if is_stalled or name not in pods or not pods[name].up or pods[name].is_crawling:
                 if stream.hedge:
                     self._lifecycle.drop_hedge(stream, stream.hedge)
                 else:

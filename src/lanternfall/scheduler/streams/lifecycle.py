@@ -74,7 +74,7 @@ class Lifecycle:
         stream.pods = tuple([hop.pod for hop in pending.plan.route])
         stream.replica_holder = pending.plan.replica_holder
         stream.context_made = pending.context_tokens - len(stream.request.tokens) // TOKEN_BYTES
-        stream.waits = 0
+        stream.waits, stream.has_stalled = 0, False
         stream.avoid.clear()
         timeout_s = self.timeout_s(stream)
         self._sequencer.listen_to(stream, 0 if stream.hedge else pending.attempt, timeout_s)
@@ -107,7 +107,12 @@ class Lifecycle:
     def start_hedge(self, stream: Stream) -> Hedge:
         """Lets the live attempt run on as a hedge, which its successor does not cancel."""
         stream.hedge = Hedge(
-            stream.live, stream.pods, stream.context_made, stream.replica_holder, stream.attempt_number
+            stream.live,
+            stream.pods,
+            stream.context_made,
+            stream.replica_holder,
+            stream.attempt_number,
+            self._io.now_s(),
         )
         stream.live = 0
         return stream.hedge

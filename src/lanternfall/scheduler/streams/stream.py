@@ -40,13 +40,14 @@ class PendingOffer:
 
 @dataclass(slots=True, eq=False)
 class Hedge:
-    """An attempt whose pod is quiet or draining, and which runs beside the next. Its fields were the stream's."""
+    """An attempt whose pod is quiet or draining, and which runs beside the next. Most fields were the stream's."""
 
     attempt: int
     pods: tuple[str, ...]
     context_made: int
     replica_holder: str
     attempt_number: int | None
+    since_s: float
     placement: Placement | None = None  # The second attempt's. It is reported only if that wins.
     cached_tokens: int | None = None  # The second attempt's too.
     is_held: bool = False  # The stream is moving, so this attempt's tokens count only if the move fails.
@@ -180,6 +181,7 @@ class Stream:
     waits: int = 0  # Since it last had a grant.
     failovers: int = 0
     avoid: set[str] = field(default_factory=set)
+    has_stalled: bool = False  # The last that was granted timed out while it waited for another pod.
     engine_failure: EngineFailure | None = None  # The latest.
     engine_failures: int = 0  # How many there have been while the reply stood at `failed_at_position`.
     failed_at_position: int = 0

@@ -96,6 +96,7 @@ class Watch:
         if stream.pending and not stream.live and seems_well:
             self._dispatcher.on_unanswered(stream)
         stream.avoid.update(needed)
+        stream.has_stalled |= bool(stream.live) and len(needed) > 1
         self._hedging.race(stream, None)
 
     def stop_waiting_out_stalls(self, cluster_state: ClusterState) -> None:
