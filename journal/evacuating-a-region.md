@@ -55,5 +55,4 @@ left its geography. Turns had all left 40 s into the notice. The eight long repl
 
 - A migrating stream's context is mostly computed again, and its client waits meanwhile. A handover across a link would save that.
 - A notice of 30 s closes a pod at once, so nothing is evacuated then.
-- One pod without a notice keeps a region's long replies there until the last 12 s.
 - A scheduler sees one cell of another region, and takes it for the whole.

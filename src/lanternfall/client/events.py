@@ -18,6 +18,11 @@ TOO_LARGE_ERROR = {
     "message": "The body is over 32 MiB. If it is text, the prompt is too long.",
     "code": "body_too_large",
 }
+RESIDENCY_ERROR = {
+    "message": "`data_residency` is not supported. Send `inference_geo`, or bind the key to its `geos`.",
+    "code": "unsupported_parameter",
+    "param": "data_residency",
+}
 SPOILED = "the answer does not go on from `Last-Event-ID`, which a proxy may have dropped."
 _HINT = re.compile(rb"^: move-to ([!-~]+)\n", re.MULTILINE)
 

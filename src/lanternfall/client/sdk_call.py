@@ -17,6 +17,7 @@ from lanternfall.client.call import Call
 from lanternfall.client.endpoints import Endpoint, HealthProbe
 from lanternfall.client.events import (
     DEADLINE_ERROR,
+    RESIDENCY_ERROR,
     TOO_LARGE_ERROR,
     EventSieve,
     error_body,
@@ -32,6 +33,7 @@ from lanternfall.client.wire import Sending, Wire
 PIECE_BYTES = 2**13  # A socket that has room takes this much without blocking.
 _MIN_LOOK_GAP_S, _MAX_LOOK_GAP_S = 0.001, 0.05
 _FIRST_SDK_BACKOFF_S, _MAX_SDK_BACKOFF_S = 0.5, 8.0
+_MAX_SDK_SLEEP_S = 120.0
 _NEARLY_DUE_S = 3.0
 _WORK_S = 0.003  # Of CPU, for a stream to break, try to resume, and raise.
 _MAX_WORK_S, _MAX_WORK_SHARE = 0.8, 0.35  # Of a deadline. A scheduler would have given up even sooner.
@@ -94,9 +96,16 @@ class SdkCall(Call):
 
     def may_try(self) -> bool:
         """In HTTP/2 the library would wait for room to send too large a body, and never read a proxy's refusal."""
-        return len(self.ask.body) <= MAX_BODY_BYTES and super().may_try()
+        return len(self.ask.body) <= MAX_BODY_BYTES and not self._names_a_geo and super().may_try()
+
+    @property
+    def _names_a_geo(self) -> bool:
+        """The SDK's `data_residency` only chooses one of OpenAI's own hosts, which no try would be sent to."""
+        return self._request.url.host.endswith(".api.openai.com")
 
     def no_answer(self) -> httpx2.Response:
+        if self._names_a_geo:
+            return _json_answer(400, error_body(RESIDENCY_ERROR))
         if len(self.ask.body) > MAX_BODY_BYTES:
             return _json_answer(413, error_body(TOO_LARGE_ERROR))
         if self.lacks_ids and self.left_s > 0:
@@ -200,18 +209,22 @@ class SdkCall(Call):
         body = b"".join(stream) if status == 503 and isinstance(stream, httpx2.ByteStream) else b""
         if not self.is_answered_by(status, headers, body):
             return False
-        if status >= 400 and self.left_s < _MAX_SDK_BACKOFF_S:
-            retry_after_s = seconds_in(headers.get(b"retry-after-ms")) or (
-                _MAX_SDK_BACKOFF_S if b"retry-after" in headers else self.tries.backoff_s
-            )
-            if monotonic() + retry_after_s >= self.last_try_s:  # The SDK would sleep through the deadline.
-                response.headers["X-Should-Retry"] = "false"
+        if status >= 400 and monotonic() + self._sdks_sleep_s(headers) >= self.last_try_s:
+            response.headers["X-Should-Retry"] = "false"
         if self.begun:
             self.limits_s["read"] = self.silence_s  # Looked up again when the body is first read.
             if self.tries.headers is None:
                 kept = [field for field in response.headers.multi_items() if field[0] not in _FRAMING]
                 self.tries.headers = httpx2.Headers(kept)
         return True
+
+    def _sdks_sleep_s(self, headers: Headers) -> float:
+        """The longest that the SDK would sleep before it retried. `Retry-After` may be a date."""
+        if exact_s := seconds_in(headers.get(b"retry-after-ms")):
+            return exact_s
+        if (after := headers.get(b"retry-after")) is None:
+            return self.tries.backoff_s
+        return max(float(after), self.tries.backoff_s) if after.isdigit() else _MAX_SDK_SLEEP_S
 
     def waits_for_events(self, limit_s: float) -> Iterator[float]:
         """The waits that make up one read of a stream."""

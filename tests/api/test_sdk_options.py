@@ -1,0 +1,68 @@
+"""What the SDK would do around our transport: its retries, its own hosts and its waits without end."""
+
+import threading
+from math import inf
+
+import httpx2
+import openai
+import pytest
+
+from lanternfall.client import ResumingTransport
+from lanternfall.client.turns import MAX_RESUMES_IN_FLIGHT, Turns, take_turn_blocking
+
+INSIDE, OUTSIDE = "inside.test", "outside.test"
+ASK = {"model": "lanternfall", "prompt": "private"}
+
+
+def client_of(answer):
+    transport = ResumingTransport(
+        [f"http://{INSIDE}", f"http://{OUTSIDE}"], inner=httpx2.MockTransport(answer)
+    )
+    transport._connects_in_time = True  # So that no name is looked up.
+    return openai.OpenAI(
+        base_url=f"http://{INSIDE}/v1", api_key="ada", http_client=httpx2.Client(transport=transport)
+    )
+
+
+@pytest.mark.parametrize(
+    ("header", "may_retry"),
+    [
+        ({"retry-after": "100"}, False),
+        ({"retry-after-ms": "100000"}, False),
+        ({"retry-after": "Fri, 01 Jan 2100 00:00:00 GMT"}, False),
+        ({"retry-after": "2"}, True),
+    ],
+)
+def test_the_sdk_is_not_left_to_sleep_through_the_deadline(header, may_retry):
+    with client_of(lambda _: httpx2.Response(429, headers=header)) as client:
+        with pytest.raises(openai.RateLimitError) as caught:
+            client.with_options(max_retries=0).completions.create(
+                **ASK, extra_headers={"X-Deadline-Ms": "90000"}
+            )
+        assert ("x-should-retry" not in caught.value.response.headers) == may_retry
+
+
+def test_its_choice_of_a_geography_is_refused_before_anything_is_sent():
+    with client_of(pytest.fail) as client, pytest.raises(openai.BadRequestError, match="inference_geo"):
+        client.with_options(data_residency="eu").completions.create(**ASK)
+
+
+def test_a_bound_key_makes_its_look_ups_outside_while_no_scheduler_inside_answers():
+    def answer(request):
+        is_inside = request.url.host == INSIDE
+        if is_inside and is_down:
+            raise httpx2.ConnectError("")
+        headers = {"x-lanternfall-geo": "eu" if is_inside else "us", "x-geos": "eu"}
+        return httpx2.Response(200, headers=headers, stream=httpx2.ByteStream(request.url.host.encode()))
+
+    with client_of(answer) as client:
+        for is_down in False, True:
+            assert client.get("/usage", cast_to=httpx2.Response).text == (OUTSIDE if is_down else INSIDE)
+
+
+def test_a_resume_with_no_deadline_can_wait_for_its_turn():
+    turns = Turns()
+    ahead = [turns.ask(0, 0, lambda: None) for _ in range(MAX_RESUMES_IN_FLIGHT)]
+    (timer := threading.Timer(0.05, turns.leave, (ahead[0], 0))).start()
+    assert take_turn_blocking(turns, inf, inf)
+    timer.join()
