@@ -178,6 +178,7 @@ class AsyncResumingTransport(_Transport, AsyncioDriver, httpx2.AsyncBaseTranspor
         super().__init__(urls, timeouts)
         self._inner, self._names = inner or AsyncPools(), SlowNames()
         self._ticking_until_s = 0.0
+        self._farewells: set[asyncio.Task[None]] = set()
 
     async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
         await request.aread()
@@ -185,6 +186,7 @@ class AsyncResumingTransport(_Transport, AsyncioDriver, httpx2.AsyncBaseTranspor
 
     async def aclose(self) -> None:
         self.client.is_closed = True
+        await asyncio.gather(*self._farewells)
         self._ticking_until_s = 0.0
         for probe in self._probes.values():
             probe.cancel()
@@ -205,8 +207,16 @@ class AsyncResumingTransport(_Transport, AsyncioDriver, httpx2.AsyncBaseTranspor
         return response
 
     async def _fetch_to_the_end(self, endpoint: Endpoint, request: httpx2.Request) -> None:
-        """Its caller may be a task that is being cancelled."""
-        await asyncio.shield(asyncio.create_task(self._fetch(endpoint, request), context=unwatched()))
+        """A caller that is being cancelled does not wait."""
+
+        async def fetch() -> None:
+            with suppress(Exception):
+                await asyncio.wait_for(self._fetch(endpoint, request), 2 * endpoint.probe_timeout_s)
+
+        self._farewells.add(task := asyncio.create_task(fetch(), context=unwatched()))
+        task.add_done_callback(self._farewells.discard)
+        if not ((caller := asyncio.current_task()) and caller.cancelling()):
+            await asyncio.shield(task)
 
     async def _exchange(self, request: httpx2.Request) -> httpx2.Response:
         """An event loop that wakes late runs its timeouts before it has read what came meanwhile."""
