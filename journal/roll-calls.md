@@ -15,7 +15,7 @@ The earlier of two open resumes also calls the roll, beside asking the records. 
 
 ## What it costs
 
-A scheduler keeps the last fact of each resumable connection on real engines, within 16 MiB. It makes at most eight roll calls at once for the store's sake, and none for a second after one has failed. A resume that begins a new attempt asks every scheduler twice, and its ending now waits the whole 0.75 s if neither source is complete.
+A scheduler keeps the last fact of each resumable connection on real engines, for half an hour and within 16 MiB. It makes at most eight roll calls at once for the store's sake, and none for a second after one has failed. A resume that begins a new attempt asks every scheduler twice, and its ending now waits the whole 0.75 s if neither source is complete.
 
 ## What is left
 

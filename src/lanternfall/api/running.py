@@ -23,6 +23,7 @@ from lanternfall.records.views import IsEnough, View
 
 _ASK_S = 0.75
 _MAX_CLOSED_BYTES, _OVERHEAD_BYTES = 16 * 2**20, 200
+_REMEMBERED_S = 1800.0
 _MAX_CALLED = 64  # A larger fleet seldom has all of its schedulers, and would dial too many that are far.
 _CALLS_AT_ONCE, _CALL_AGAIN_S = 8, 1.0  # So a crowd of resumes asks little if some scheduler is missing.
 _CLOCK_SLACK_S = 2.0
@@ -58,13 +59,20 @@ class RunningLegs:
         facts.append(pack(replace(fact, plans=fact.plans[-1:])))
         self._closed[fact.request.id] = self._io.now_s(), facts
         self._closed_bytes += len(facts[-1]) + _OVERHEAD_BYTES
-        while self._closed_bytes > _MAX_CLOSED_BYTES:
-            closed_s, facts = self._closed.popitem(last=False)[1]
+        self._trim()
+
+    def _trim(self) -> None:
+        while self._closed:
+            closed_s, facts = next(iter(self._closed.values()))
+            if self._closed_bytes <= _MAX_CLOSED_BYTES and self._io.now_s() < closed_s + _REMEMBERED_S:
+                return
+            self._closed.popitem(last=False)
             self._closed_bytes -= sum([len(each) + _OVERHEAD_BYTES for each in facts])
             self._knows_since_s = max(self._knows_since_s, closed_s)
 
-    def follow_members(self) -> None:
-        """Called at each sweep. A scheduler that has left may have served any request that had arrived."""
+    def review(self) -> None:
+        """Called each second. A scheduler that has left may have served any request that had arrived."""
+        self._trim()
         before, self._schedulers = self._schedulers, self._node.names_of("scheduler")
         if before is not self._schedulers and not set(before) <= set(self._schedulers):
             self._knows_since_s = self._io.now_s()
@@ -109,7 +117,7 @@ class RunningLegs:
     def _answer(self, ask: AskRunning) -> TellRunning:
         if not ask.wants_all:
             return TellRunning(ask.question, pack(self._running_here(ask.request_id)))
-        self.follow_members()
+        self.review()
         _, closed = self._closed.get(ask.request_id, (0.0, []))
         facts = body_of([*closed, *map(pack, self._open_here(ask.request_id))])
         schedulers_crc = crc32(" ".join(self._schedulers).encode())

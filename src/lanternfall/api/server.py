@@ -347,6 +347,7 @@ class ApiServer:
             self._models.review_windows()
             self.streams.limits.tokens.charge_replies()
             self.streams.limits.review()
+            self.streams.running.review()
 
     def _send_heartbeats(self, now_s: float) -> None:
         self._heartbeats.sweep(now_s)

@@ -164,10 +164,6 @@ class OutputProcessor(SweptStreams):
             each.outcome.so_far() for each in self._open_streams_of(request_id) if each.outcome.is_recorded
         ]
 
-    def sweep(self, now_s: float) -> None:
-        super().sweep(now_s)
-        self.running.follow_members()
-
     # What streams call.
 
     def reply_so_far(self, stream: ResponseStream) -> bytes:
