@@ -24,7 +24,7 @@ _FIELDS = tuple(field.name for field in fields(Request))
 _values_of = attrgetter(*_FIELDS)
 # What the core learns of a request.
 _LEARNED = frozenset({"identity", "window_tokens", "worked_s", "estimated_tokens", "reply", "resume"})
-_LEARNED |= {"made_tokens", "runs_on_until_s", "inherited_tokens"}
+_LEARNED |= {"made_tokens", "runs_on_until_s", "inherited_tokens", "started_late"}
 _ENDINGS = frozenset({"refused", "ended", "failed"})
 _OF_NO_REQUEST = frozenset({"deliver", "set_degraded", "set_patience"})
 
