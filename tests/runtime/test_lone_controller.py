@@ -10,16 +10,16 @@ from lanternfall.runtime.node import NodeRuntime
 from tests.cluster.live import small_fleet
 
 
-@pytest.mark.parametrize("controllers", [2, 1])
-def test_in_one_region_somebody_drops_silent_members_whichever_node_dies(controllers):
-    fleet = replace(small_fleet(1), controllers=controllers)
+@pytest.mark.parametrize(("regions", "controllers"), [(1, 1), (1, 2), (3, 0), (3, 2)])
+def test_a_scheduler_drops_silent_members_in_case_every_gate_and_controller_dies(regions, controllers):
+    fleet = replace(small_fleet(regions), controllers=controllers)
     config = SimpleNamespace(fleet=fleet)
     sites = [
         SimpleNamespace(name=name, role=role, region=region) for name, role, region in starting_nodes(fleet)
     ]
     detectors = [
-        site.name
+        site.role
         for site in sites
         if NodeRuntime._is_failure_detector(SimpleNamespace(config=config, site=site))
     ]
-    assert len(detectors) >= 2
+    assert detectors.count("scheduler") == regions < len(detectors)

@@ -230,14 +230,12 @@ class NodeRuntime:
                 ask_after(self.io, self.io.unreached())
 
     def _is_failure_detector(self) -> bool:
-        """Hearing every heartbeat is a job for nodes that carry no requests, if the fleet has any."""
-        fleet = self.config.fleet
-        if self.site.name in recording_gates(fleet, self.site.region):
-            return False
-        if fleet.controllers == len(fleet.regions) == 1 and self.site.role == "scheduler":
-            return self.site.name in scheduler_names(fleet, self.site.region)[:1]  # For when that one dies.
-        has_idle_nodes = fleet.controllers > 0 or len(fleet.regions) > 1
-        return self.site.role in (("controller", "link") if has_idle_nodes else ("scheduler",))
+        """That is for nodes that carry no requests, and for one scheduler of a region in case they all die."""
+        fleet, site = self.config.fleet, self.site
+        if site.role == "scheduler":
+            has_idle_nodes = fleet.controllers > 0 or len(fleet.regions) > 1
+            return not has_idle_nodes or site.name in scheduler_names(fleet, site.region)[:1]
+        return site.role in ("controller", "link") and site.name not in recording_gates(fleet, site.region)
 
     def _last_known(self) -> list[Member]:
         known = _saved_members(self.site.disk)
