@@ -1,13 +1,14 @@
 """Verdicts go on, and no fact is lost, when a node leaves for good."""
 
 import asyncio
+from math import inf
 
 import pytest
 from msgspec.structs import replace
 
 from lanternfall.records.holes import holes_in
 from lanternfall.records.log import Kind
-from lanternfall.records.marks import FOREVER_MS, decode_mark
+from lanternfall.records.marks import FOREVER_MS, decode_mark, removal_mark
 from lanternfall.records.roster import listed_trios
 from lanternfall.records.trios import planned_trios
 from lanternfall.runtime.store import StoreAway
@@ -24,14 +25,14 @@ LAPTOPS_GATE = planned_trios(LAPTOP)[0].recorders[-1]
 SCHEDULER, GATE, POD = planned_trios(SMALL)[-1].recorders
 
 
-def stop(rig, *names):
+def stop(rig, *names, **how):
     for name in names:
-        rig.finish(name, rig.records[name].drain(2.0))
+        rig.finish(name, rig.records[name].drain(2.0, **how))
         rig.kill(name)
 
 
-def stop_together(rig, *names):
-    stopping = {name: rig.spawn(name, rig.records[name].drain(2.0)) for name in names}
+def stop_together(rig, *names, **how):
+    stopping = {name: rig.spawn(name, rig.records[name].drain(2.0, **how)) for name in names}
     while stopping:
         rig.wait(0.001)
         for name in [name for name, task in stopping.items() if task.done()]:
@@ -131,8 +132,87 @@ def test_gates_that_were_stopped_are_waited_for_only_while_the_fleet_file_has_th
             rig.start(name)
             rig.wait(3.0)
         assert is_covered_since(rig, since_ms)
+
+
+def drop_the_gates(rig, stopping=stop, **how):
+    stopping(rig, *(gates := planned_trios(WITH_GATES)[0].recorders), **how)
+    rig.fleet = LAPTOP
+    for name in rig.nodes:
+        stop(rig, *[name] * (name in rig.hosts))
+        rig.start(name)
+        rig.wait(3.0)
+    return gates
+
+
+def is_left_out_unsaid(rig, end):
+    """Whether an export would call itself whole at the time of an end that the log lacks."""
+    rig.wait(20.0)
+    coverage = rig.coverage()
+    is_in_hole = any(after_ms < end.at_ms <= through_ms for after_ms, through_ms in holes_in(coverage))
+    return end not in rig.stored() and coverage.covers(end.at_ms, end.at_ms) and not is_in_hole
+
+
+@pytest.mark.parametrize("stopping", [stop, stop_together])
+def test_gates_that_the_operator_drained_leave_no_hole_and_no_doubt(stopping):
+    with running(WITH_GATES) as rig:
+        since_ms = rig.now_ms()
+        drop_the_gates(rig, stopping, is_by_operator=True)
         rig.wait(70.0)
-        assert holes_in(rig.coverage()) == []
+        assert is_covered_since(rig, since_ms)
+        assert (holes_in(rig.coverage()), rig.coverage().retirements()) == ([], [])
+
+
+@pytest.mark.parametrize("how", ["signalled", "drained", "removed"])
+def test_no_export_hides_what_a_dropped_trio_saves_on_the_old_fleet_file(how):
+    with running(WITH_GATES) as rig:
+        if how == "removed":
+            notice = removal_mark(planned_trios(WITH_GATES)[0].name, rig.now_ms())
+            rig.finish(FIRST, rig.records[FIRST]._shipper.mark(notice))
+        gates = drop_the_gates(rig, is_by_operator=how == "drained")
+        stop(rig, FIRST)
+        rig.fleet, rig.cut_off = WITH_GATES, {FIRST, *gates}
+        for name in FIRST, *gates:
+            rig.start(name)
+        rig.wait(5.0)
+        held_s = rig.end(FIRST, end := rig.fact(rig.request(), ending="completed"))
+        assert (held_s < inf) == (how == "signalled")
+        assert held_s == inf or not is_left_out_unsaid(rig, end)
+
+
+def test_a_closed_recorder_and_one_peer_save_nothing_behind_the_marks_of_the_third():
+    with running(SMALL) as rig:
+        stop(rig, POD)
+        rig.cut_off = {SCHEDULER, POD}
+        rig.start(POD)
+        rig.wait(5.0)
+        held_s = rig.end(SCHEDULER, end := rig.fact(rig.request(), ending="completed"))
+        assert held_s == inf or not is_left_out_unsaid(rig, end)
+        rig.cut_off = set()
+        rig.wait(10.0)
+        rig.cut_off = {SCHEDULER, POD}
+        assert rig.end(SCHEDULER, rig.fact(rig.request(), ending="completed")) < inf
+
+
+@pytest.mark.parametrize("stopping", [stop, stop_together])
+def test_marks_go_on_while_all_three_nodes_of_a_planned_trio_are_drained(stopping):
+    with running() as rig:
+        since_ms, names = rig.now_ms(), planned_trios(LAPTOP)[-1].recorders
+        stopping(rig, *names, is_by_operator=True)
+        assert is_covered_since(rig, since_ms)
+        for name in names:
+            rig.start(name)
+        assert is_covered_since(rig, since_ms)
+        rig.cut_off = set(names)
+        assert rig.save(names[0], rig.fact(rig.request(allowed_ms=3000), leg=5, rank=1))
+
+
+def test_a_drain_of_each_node_in_turn_closes_none():
+    with running() as rig:
+        for name in planned_trios(LAPTOP)[-1].recorders:
+            stop(rig, name, is_by_operator=True)
+            rig.start(name)
+            rig.wait(3.0)
+        assert not any(mark.is_closing for mark in rig.coverage().marks)
 
 
 def test_schedulers_with_an_older_fleet_file_do_not_retire_a_new_trio_that_is_stopped():

@@ -247,6 +247,7 @@ def _offer_operations(
 ) -> None:
     def drain(within_s: float | None) -> asyncio.Future[int] | None:
         """As on SIGTERM. A scheduler answers at the end, with the number of streams that it lost."""
+        stopping.is_by_operator = True
         stopping.order(drain_s if within_s is None else max(within_s, _MIN_HAND_OVER_S))
         return server.lost_to_drain if isinstance(server, ApiServer) else None
 
@@ -344,7 +345,7 @@ async def _run_scheduler(
     await settings.load_copy()
     async with (
         runtime.running(scheduler),
-        recording(scheduler, site, connection, records, server.offer, lambda: stopping.within_s),
+        recording(scheduler, site, connection, records, server.offer, stopping),
     ):
         if not await _unless_stopped(wait_until_connected(), stopping):
             return
@@ -463,7 +464,7 @@ async def _run_behind_admin_server(
     await settings.load_copy()
     async with (
         runtime.running(node, has_recorder=records.has_recorder),
-        recording(node, runtime.site, connection, records, server.offer, lambda: stopping.within_s),
+        recording(node, runtime.site, connection, records, server.offer, stopping),
     ):
         if door and not await _unless_stopped(door.until_current(), stopping):
             return

@@ -16,6 +16,7 @@ class Stopping(asyncio.Future[float]):
 
     failure = ""  # Why it may not run on, if nobody asked it to stop.
     within_s = inf  # The least that any order has allowed.
+    is_by_operator = False  # An order came from `lanternfall drain`, which never stops a whole fleet.
 
     def __init__(self) -> None:
         super().__init__()

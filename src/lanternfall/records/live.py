@@ -5,7 +5,7 @@ from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from contextlib import asynccontextmanager, suppress
 from math import inf
 from pathlib import Path
-from typing import Any
+from typing import Any, Protocol
 
 from msgspec import Struct
 from prometheus_client import REGISTRY
@@ -52,6 +52,11 @@ class RecordsStatus(Struct, frozen=True):
     is_disk_failing: bool
 
 
+class StopOrder(Protocol):
+    within_s: float  # It bounds the wait for schedulers that drain.
+    is_by_operator: bool
+
+
 def live_records(node: Node, connection: StoreConnection, disk: Path, relieves: str = "") -> Records:
     """An interim names the scheduler that it `relieves`, whose disk lies beside its own."""
     fleet = node.config.fleet
@@ -88,11 +93,11 @@ async def recording(
     connection: RelayedConnection,
     records: Records,
     offer: Callable[[str, Callable[[], object]], None],
-    may_stay_s: Callable[[], float],
+    stopping: StopOrder,
 ) -> AsyncIterator[None]:
     """Records and settles while it is entered. As it is left, it saves and ships what it can.
 
-    `offer` adds an operation to the node's admin API. `may_stay_s` bounds the wait for schedulers that drain.
+    `offer` adds an operation to the node's admin API.
     """
     report: Callable[[], Report] = Report
     jobs = [records.run()]
@@ -109,8 +114,8 @@ async def recording(
         tasks = [group.create_task(job) for job in jobs]
         yield
         if records.recorder:
-            await records.recorder.stay_while_needed(may_stay_s)
-        await records.drain(_DRAIN_S)
+            await records.recorder.stay_while_needed(lambda: stopping.within_s)
+        await records.drain(_DRAIN_S, is_by_operator=stopping.is_by_operator)
         for task in tasks:
             task.cancel()
 

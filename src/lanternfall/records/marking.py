@@ -10,9 +10,9 @@ machine that it replaces may only be cut off. So it counts for nothing until bot
 A run that stops in order ships all that it has, and says so on its disk. The next then speaks for the pause too,
 if a peer confirms that no run came between them. One that the log lacks needed both peers, so either would know.
 
-A pod may never come back, so it also closes as it stops (see `closures`). So does the second of a trio to stop, and
-any node of a trio that a peer has left, or that the operator is removing. The others only tell the log that they
-have stopped, by which a trio that leaves the fleet file is retired (see `roster`).
+A pod may never come back, so it also closes as it stops (see `closures`). So does the second of a trio to stop, the
+last if the operator drained it, and any node of a trio that a peer has left, or that the operator is removing. The
+others only tell the log that they have stopped, by which a trio that leaves the fleet file is retired (see `roster`).
 """
 
 import asyncio
@@ -127,10 +127,6 @@ class Marker:
         return self._refuses_through_ms < FOREVER_MS
 
     @property
-    def has_stopped(self) -> bool:
-        return self._has_stopped
-
-    @property
     def highest_mark_ms(self) -> int:
         return self._highest_mark_ms
 
@@ -139,6 +135,9 @@ class Marker:
         return tuple((self._numbers | {self._io.me.name: self._number}).values())
 
     def takes(self, stamp_ms: int) -> bool:
+        """A batch with no stamp has 0. An export does not wait for a closed recorder, so that takes none either."""
+        if not stamp_ms:
+            return not self._has_stopped and (self.is_caught_up or not self._is_closed())
         is_sole_run = bool(self._run and self._run.from_ms < FOREVER_MS) or self._is_known_to_peers()
         return (
             is_sole_run
@@ -263,17 +262,17 @@ class Marker:
         self._has_stopped = True
         self.beat()
 
-    async def end_run(self) -> None:
+    async def end_run(self, *, is_drained: bool) -> None:
         """Notes an orderly stop, after `stop_taking`. All that it took with a stamp must have been shipped."""
         if self._kept and self._run and self._kept.mark.key == self._run.key:
             await self._write(replace(self._kept, stop=_Stop(self.runs, self._remembers_from)))
             if (has_vouched := self._run.from_ms < FOREVER_MS) or self._has_read_log:
-                is_closing = has_vouched and await self._may_close()
+                is_closing = has_vouched and await self._may_close(is_drained)
                 last = replace(self._run, is_closing=is_closing, has_stopped=True)
                 await self._write(replace(self._kept, mark=last))
                 await self._shipper.mark(last)
 
-    async def _may_close(self) -> bool:
+    async def _may_close(self, is_drained: bool) -> bool:
         coverage = await self._source.coverage(0)
         self._compare_with_log(coverage.marks_of(self._trio))
         if self._is_dissolving or coverage.is_being_removed(self._trio):
@@ -282,6 +281,8 @@ class Marker:
         running = [
             beat for beat, heard_s in self._beats.values() if heard_s > since_s and not beat.has_stopped
         ]
+        if is_drained and self._peers and not running and len(coverage.open_trios()) > 1:
+            return True
         is_needed = self._io.me.role in POD_ROLES or len(running) == 1
         if not (is_needed and self._peer_times_ms()) or self._closures.names:
             return False
@@ -353,10 +354,12 @@ class Marker:
         """Whether the clock has been corrected since that run started, which can happen until it is settled."""
         return run.started_ms > self._clock.now_ms() + TRAIL_MS
 
+    def _is_closed(self) -> bool:
+        me = self._io.me.name
+        return me in self._closures.names or any(me in beat.closed for beat, _ in self._beats.values())
+
     def _catch_up_from_peers(self) -> None:
-        if self._io.me.name in set(self._closures.names).union(
-            *(beat.closed for beat, _ in self._beats.values())
-        ):
+        if self._is_closed():
             return
         if self._has_read_log or (self._run and not (self.is_caught_up and self._is_ahead(self._run))):
             return

@@ -120,6 +120,14 @@ class Coverage:
     def marks_of(self, trio: str) -> list[Mark]:
         return list(self._runs.get(trio, {}).values())
 
+    def last_marks(self, trio: str) -> dict[str, Mark]:
+        return {mark.recorder: mark for mark in sorted(self.marks_of(trio), key=lambda mark: mark.key)}
+
+    def has_stopped(self, trio: str) -> bool:
+        """Whether each of its recorders has stopped in order or left, and so has shipped all."""
+        last = map(self.last_marks(trio).get, recorders_of(trio))
+        return all(mark and (mark.has_stopped or mark.has_left) for mark in last)
+
     def open_trios(self) -> list[str]:
         """Returns the trios that verdicts wait for."""
         return [trio for trio in self._runs if self.whole_through_ms(trio) < FOREVER_MS]
@@ -154,8 +162,7 @@ class Coverage:
 
     def _was_dissolved_unseen(self, trio: str, from_ms: int, through_ms: int) -> bool:
         """Whether the log lost marks of that stretch, which a node that has since been removed cannot repeat."""
-        last = {mark.recorder: mark for mark in sorted(self.marks_of(trio), key=lambda mark: mark.key)}
-        has_dissolved = sum(mark.has_left for mark in last.values()) >= quorum_of(trio)
+        has_dissolved = sum(mark.has_left for mark in self.last_marks(trio).values()) >= quorum_of(trio)
         return has_dissolved and self.has_void(from_ms, through_ms)
 
     def has_void(self, from_ms: int, through_ms: int = FOREVER_MS) -> bool:

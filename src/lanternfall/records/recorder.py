@@ -118,14 +118,14 @@ class Recorder:
             self._spool = self._courier = None
             self._disk.unlock()
 
-    async def stop(self) -> None:
+    async def stop(self, *, is_drained: bool = False) -> None:
         """Ships what is in memory without waiting for receipts, and ends its run. The disk keeps what fails."""
         self._marker.stop_taking()
         if (spool := self._spool) and self._courier:
             with suppress(StoreAway, OSError):
                 await self._courier.ship_batches(list(spool.batches.values()))
                 if not spool.backlog:
-                    await self._marker.end_run()
+                    await self._marker.end_run(is_drained=is_drained)
 
     async def stay_while_needed(self, longest_s: Callable[[], float]) -> None:
         """Waits, as the node stops, for the schedulers that ask it to."""
@@ -189,7 +189,7 @@ class Recorder:
         now_ms = self._clock.now_ms()
         holds_marks_at_ms = min(save.stamp_ms or now_ms, now_ms)
         batch = Batch(save.batch, sender, save.holders, save.facts, self._io.now_s(), holds_marks_at_ms)
-        is_timely = self._marker.takes(save.stamp_ms) if save.stamp_ms else not self._marker.has_stopped
+        is_timely = self._marker.takes(save.stamp_ms)
         if not (spool and is_timely and spool.add(batch, is_urgent=bool(save.stamp_ms))):
             self._io.send(sender, FactsRefused(save.batch))
 

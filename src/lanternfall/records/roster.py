@@ -49,28 +49,25 @@ def retirement(trio: str, at_ms: int, *, has_stopped: bool = False) -> Mark:
     return Mark(trio, OPERATOR, at_ms, at_ms, at_ms, at_ms, is_closing=True, shipped_ms=at_ms * has_stopped)
 
 
-def retirements_of_stopped(coverage: Coverage, fleet: Fleet, read_ms: int) -> list[Mark]:
+def retirements_of_stopped(
+    coverage: Coverage, fleet: Fleet, read_ms: int, *, is_founding: bool = False
+) -> list[Mark]:
     """Returns those of the trios whose recorders have all left, or have stopped in order and are no longer planned.
 
-    They have shipped all, so no gap is left. They could start again on an old fleet file, and so are not closed.
-    The fleet file was read at `read_ms`, and says nothing of a trio that has started since. A whole region could
-    serve again while it is cut off, so only the operator can say that one has stopped.
+    The fleet file was read at `read_ms`, and says nothing of a trio that has started since. They have shipped all,
+    so no gap is left. But unless most have closed, they could start again on an old fleet file, cut off, and save
+    more. Then only the operator can say that they have stopped, or a fleet whose nodes all started at once.
     """
-    marks, regions = [], {region.name for region in fleet.regions}
-    for trio in coverage.open_trios():
-        by_name = {each.recorder: each for each in sorted(coverage.marks_of(trio), key=lambda each: each.key)}
-        last = [by_name.get(name) for name in recorders_of(trio)]
-        if all(each and (each.has_stopped or each.has_left) for each in last):
-            awaited = {each.recorder for each in last if each and not each.has_left}
-            has_dissolved = len(awaited) < quorum_of(trio)
-            is_older = all(by_name[name].started_ms < read_ms for name in awaited)
-            if (has_dissolved or is_older) and awaited.isdisjoint(
-                name for name, _, _ in starting_nodes(fleet)
-            ):
-                started_ms = max(each.started_ms for each in by_name.values())
-                at_ms = max(coverage.whole_through_ms(trio), started_ms + 1)
-                has_region = any(name.rsplit("-", 2)[0] in regions for name in recorders_of(trio))
-                marks.append(retirement(trio, at_ms, has_stopped=has_region))
+    marks = []
+    for trio in filter(coverage.has_stopped, coverage.open_trios()):
+        last = coverage.last_marks(trio)
+        awaited = {name for name in recorders_of(trio) if not last[name].has_left}
+        has_dissolved = len(awaited) < quorum_of(trio)
+        is_older = all(last[name].started_ms < read_ms for name in awaited)
+        if (has_dissolved or is_older) and awaited.isdisjoint(name for name, _, _ in starting_nodes(fleet)):
+            at_ms = max(coverage.whole_through_ms(trio), *(each.started_ms + 1 for each in last.values()))
+            has_closed = sum(last[name].is_closing for name in recorders_of(trio)) >= quorum_of(trio)
+            marks.append(retirement(trio, at_ms, has_stopped=has_closed or is_founding))
     return marks
 
 

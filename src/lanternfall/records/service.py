@@ -137,7 +137,7 @@ class Records:
                 io.broadcast(others, KeepRecording())
             await asyncio.sleep(_RETRY_S)
 
-    async def drain(self, within_s: float) -> None:
+    async def drain(self, within_s: float, *, is_by_operator: bool = False) -> None:
         """Saves this node's last facts, and ships what its recorder holds, in case its disk never comes back."""
         until_s = self._node.io.now_s() + within_s
         await self.writer.flush(within_s / 2)
@@ -145,7 +145,7 @@ class Records:
         if self.recorder:
             with suppress(TimeoutError):
                 async with asyncio.timeout(max(until_s - self._node.io.now_s(), within_s / 2)):
-                    await self.recorder.stop()
+                    await self.recorder.stop(is_drained=is_by_operator)
 
     async def _leave_unsaved_facts(self) -> None:
         """Waits, however long, until this node's disk has them for its next run, or they have been saved."""
@@ -248,7 +248,8 @@ class Records:
         self.writer.unshipped.compare_with(coverage)
         if self.clock.is_settled and not self._retiring:
             read_ms = self.clock.now_ms() - round(1000 * (self._node.io.now_s() - self._read_fleet_s))
-            self._retiring = retirements_of_stopped(coverage, self._node.config.fleet, read_ms)
+            fleet, is_founding = self._node.config.fleet, self._node.config.is_founding
+            self._retiring = retirements_of_stopped(coverage, fleet, read_ms, is_founding=is_founding)
         while self._retiring:  # An append that fails may have reached this partition, and not the others.
             await self._shipper.mark(self._retiring[-1])
             self._retiring.pop()
