@@ -12,7 +12,7 @@ if a peer confirms that no run came between them. One that the log lacks needed 
 
 A pod may never come back, so it also closes as it stops (see `closures`). So does the second of a trio to stop, the
 last if the operator drained it, and any node of a trio that a peer has left, or that the operator is removing. The
-others only tell the log that they have stopped, by which a trio that leaves the fleet file is retired (see `roster`).
+others tell the log that they have stopped, by which a trio that leaves the fleet file is retired (see `roster`).
 """
 
 import asyncio

@@ -244,7 +244,8 @@ class Records:
     async def _ensure_fresh_marks(self) -> bool:
         """Settlers go by the marks, so a scheduler marks the time if no recorder does. It vouches for no trio."""
         coverage = await self.marks.coverage(0)
-        newest_ms, self.retired = coverage.newest_ms, retired_tags(coverage, self._reach.nearest_trio)
+        newest_ms = coverage.newest_ms
+        self.retired = retired_tags(coverage, self._reach.nearest_trio, self._node.io.me.name)
         self.writer.unshipped.compare_with(coverage)
         if self.clock.is_settled and not self._retiring:
             read_ms = self.clock.now_ms() - round(1000 * (self._node.io.now_s() - self._read_fleet_s))

@@ -37,7 +37,9 @@ from lanternfall.records.retirements import (
     Retirement,
     is_open_to_any,
     may_be_resumed_unseen,
+    not_awaited,
     retirements_in,
+    stopped_tags,
     tag_of,
 )
 from lanternfall.records.traces import decode_traces, each_trace, trace_of
@@ -127,6 +129,7 @@ class Settler:
         self._gap_ends_ms: dict[int, int] = {}
         self._covered_from: dict[tuple[int, tuple[int, ...]], int] = {}  # It lasts until the next mark.
         self._retirements: list[Retirement] = []  # It lasts for one round, as does the next.
+        self._stopped: tuple[int, ...] = ()
         self._reached_without: dict[tuple[int, ...], int] = {}
 
     @property
@@ -407,7 +410,7 @@ class Settler:
         """Returns the pages that may have a request to settle."""
         self.has_put_off = False
         self._reached_without.clear()
-        self._retirements = retirements_in(self.coverage)
+        self._retirements, self._stopped = retirements_in(self.coverage), stopped_tags(self.coverage)
         self._reached_ms = min(map(self.coverage.reached_ms, self.coverage.open_trios()), default=FOREVER_MS)
         for from_ms in (self.covered_ms, min(self._reached_ms, self.now_ms - _MARKS_LAG_MS)):
             if (reached_ms := self.coverage.covered_through_ms(from_ms)) >= from_ms:
@@ -447,7 +450,8 @@ class Settler:
             elif is_due:
                 verdict = self._judge_plain(request_id, each) or self._judge(page, each)
             elif each.covered_ms <= early_ms:
-                verdict = self._judge_plain(request_id, each)
+                is_early = self._stopped and not each.is_plain
+                verdict = self._judge(page, each) if is_early else self._judge_plain(request_id, each)
             if verdict:
                 verdicts[request_id] = verdict
                 continue
@@ -460,6 +464,7 @@ class Settler:
         while page.may_claim and not next(reversed(page.may_claim.values())).may_yet_claim:
             page.may_claim.popitem()
         if page.named:
+            opened.named = page.named
             later_ms = (1000 * second for second in page.agenda if second > early_ms // 1000)
             opened.without_named_ms = (
                 early_ms if contested_ms < FOREVER_MS else min([next_early_ms, *later_ms])
@@ -841,7 +846,11 @@ class Settler:
         covered_ms, pending.latest_ms = due_of(found)
         if found.status != "completed" and not pending.completed_ms:  # A branch that was left may come back.
             pending.ended_ms = FOREVER_MS
-        due_ms = covered_ms if covered_ms > self.covered_ms else 0
+        reached_ms = self.covered_ms
+        if named := not_awaited(found, self._stopped):
+            page.named = tuple(sorted({*page.named, *named}))
+            reached_ms = max(reached_ms, self._reached_without_ms(named))
+        due_ms = covered_ms if covered_ms > reached_ms else 0
         is_news = found.call and not pending.has_claimed and self._waivers.note_waiting(found, due_ms)
         if found.call and found.status != "completed":
             self._waivers.expect_no_claim(found.deciding.request.id)
@@ -849,17 +858,17 @@ class Settler:
             may_be_repeat = may_be_repeat or self._waivers.tries.outranks_an_earlier(
                 found.deciding.request.id, found.call
             )
-            self.has_put_off |= bool(is_news) and covered_ms <= self.covered_ms
+            self.has_put_off |= bool(is_news) and covered_ms <= reached_ms
             if not due_ms and not self._is_past(pending.latest_ms):
                 if may_be_repeat:
-                    pending.covered_ms = covered_ms
+                    pending.covered_ms = min(covered_ms, self.covered_ms)
                     return None
                 if until_ms := self._waivers.may_be_outranked_until_ms(found):
-                    pending.covered_ms = min(until_ms, self.covered_ms + _MIN_RETRY_MS)
+                    pending.covered_ms = min(until_ms, reached_ms + _MIN_RETRY_MS)
                     return None
         arrived_ms = found.deciding.request.arrived_ms
         is_sure = covered_ms == 0 or (
-            found.ends_sent_by_ms is not None and self._covers(arrived_ms, covered_ms)
+            found.ends_sent_by_ms is not None and self._covers(arrived_ms, covered_ms, named)
         )
         if self._is_past(pending.latest_ms) and self._reached_ms < covered_ms:
             pending.latest_ms = FOREVER_MS  # A silent trio may have served it, and only its marks can tell.
@@ -879,10 +888,10 @@ class Settler:
         pending.keep(found.legs)  # A leg's last fact stands alone.
         if found.call and found.lacks_receipt:
             page.may_claim[found.deciding.request.id] = pending
-        if covered_ms > self.covered_ms:
+        if covered_ms > reached_ms:
             pending.covered_ms = covered_ms
         else:  # It lacks an end, or its life has a gap in the marks. A node that comes back may settle either.
-            pending.covered_ms = self.covered_ms + max((self.covered_ms - covered_ms) // 8, _MIN_RETRY_MS)
+            pending.covered_ms = reached_ms + max((reached_ms - covered_ms) // 8, _MIN_RETRY_MS)
         return None
 
     def _is_claim_decided(self, found: Outcome, pending: Pending) -> bool:
