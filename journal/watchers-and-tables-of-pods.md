@@ -62,6 +62,8 @@ A first version made 1.2% more offers, since a relayed status wiped out the work
 When the busiest of 144 servers vanishes, its streams' median pause was 0.83 s with the relay and 0.78 s without, and their p99 1.53 s and 1.57 s (means of six seeds, whose medians range over 0.14 s). If the watcher freezes at the same moment, the relay adds 0.10 s to the median (three seeds).
 If only the path from a pod to a follower is cut, the relay adds 0.2 s in 8 seeds of 12, and the longest pause is 0.55 s for 0.39. The follower believes one more relayed status, since a frame came before it.
 
+We tried believing a status only if a frame had come just before it. Within 60 ms, the longest pause was 0.45 s, and 5 seeds still paused longer. Within 20 ms, all 12 matched the runs without the relay. That was left out. A watcher that is 20 ms late would then make its followers doubt sound pods, each of which reports to them directly for 5 s, and we could not measure that on a busy region.
+
 A follower that is cut off from another region still gets its summaries from the watcher, so it learns of the cut only from unanswered offers. With four pods a region, that refused 1 or 2 of 150 requests, where none was refused without the relay. With 40 it refused 1 of 2,000, for 0 to 4 (one seed each).
 
 ## Live

@@ -8,7 +8,7 @@
 
 **Cause.** A thread cannot wait for longer than `threading.TIMEOUT_MAX`.
 
-**Fix.** The wait is cut to that, which is centuries.
+**Fix.** The client cuts a deadline to 31 years, which a scheduler takes for none. That covers its sockets' timeouts too.
 
 **Test.** `test_a_resume_with_no_deadline_can_wait_for_its_turn` in `tests/api/test_sdk_options.py`.
 

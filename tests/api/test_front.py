@@ -23,6 +23,7 @@ from lanternfall.client.endpoints import ClientTimeouts, Endpoint
 from lanternfall.client.events import EventSieve, text_of
 from lanternfall.client.requests import Ask
 from lanternfall.cluster.local.up import tls_from
+from lanternfall.front.events import PlainEvents
 from lanternfall.front.names import Name
 from lanternfall.front.relay import Relay
 from lanternfall.front.server import Front
@@ -447,3 +448,14 @@ def test_events_are_the_same_however_their_line_ends_are_divided(size_bytes):
     sieve, sent = EventSieve(), b"data: a\r\n\r\n: b\r\ndata: c\n\r\ndata: d\n\n"
     passed = [sieve.sift(sent[at : at + size_bytes]) for at in range(0, len(sent), size_bytes)]
     assert b"".join(passed) == sent.replace(b"\r", b"")
+
+
+def test_the_text_of_a_long_reply_is_kept_for_its_resume():
+    events, written = PlainEvents(), []
+    for number in range(3000):
+        event = b'id: r.%x.1.0.f\ndata: {"choices":[{"text":"%d "}]}\n\n' % (number, number)
+        if number % 7:
+            assert events.shortcut(written.append, b"%x\r\n%b\r\n" % (len(event), event))
+        else:
+            events.plain(events.sift(event))
+    assert events.delivered_text().split() == list(map(str, range(3000)))

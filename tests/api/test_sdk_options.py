@@ -1,13 +1,14 @@
 """What the SDK would do around our transport: its retries, its own hosts and its waits without end."""
 
+import sys
 import threading
-from math import inf
 
 import httpx2
 import openai
 import pytest
 
 from lanternfall.client import ResumingTransport
+from lanternfall.client.requests import Ask
 from lanternfall.client.turns import MAX_RESUMES_IN_FLIGHT, Turns, take_turn_blocking
 
 INSIDE, OUTSIDE = "inside.test", "outside.test"
@@ -64,5 +65,6 @@ def test_a_resume_with_no_deadline_can_wait_for_its_turn():
     turns = Turns()
     ahead = [turns.ask(0, 0, lambda: None) for _ in range(MAX_RESUMES_IN_FLIGHT)]
     (timer := threading.Timer(0.05, turns.leave, (ahead[0], 0))).start()
-    assert take_turn_blocking(turns, inf, inf)
+    allowed_s = Ask.for_reply({b"x-deadline-ms": b"%d" % sys.maxsize}, b"", {}).allowed_s
+    assert allowed_s > 30 * 366 * 86400 and take_turn_blocking(turns, allowed_s, allowed_s)
     timer.join()

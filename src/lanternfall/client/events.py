@@ -12,7 +12,7 @@ DEADLINE_ERROR = {
     "code": "deadline_exceeded",
     "request_status": "unknown",
 }
-MAX_EVENTS_KEPT = 1024  # Then only their text is.
+_MAX_EVENTS_KEPT = 1024  # Then only their text is.
 DRAINING_CODE = b'"scheduler_draining"'
 TOO_LARGE_ERROR = {
     "message": "The body is over 32 MiB. If it is text, the prompt is too long.",
@@ -150,7 +150,7 @@ class EventSieve:
 
     def _keep(self, events: bytes) -> None:
         self._delivered.append(events)
-        if len(self._delivered) > MAX_EVENTS_KEPT:
+        if len(self._delivered) > _MAX_EVENTS_KEPT:
             self.delivered_text()
 
     def _events_ended_by(self, data: bytes) -> list[bytes]:

@@ -16,6 +16,7 @@ Headers = Mapping[bytes, bytes]  # By their names in lower case.
 REPLY_PATHS = ("/completions", "/messages", "/responses")
 STOP_PATH = b"/v1/stream"
 DEFERRABLE_DEADLINE_S = 900.0
+_LONGEST_S = 1e9  # A scheduler takes this for no deadline, and a thread or a socket can still wait as long.
 MAX_BODY_BYTES = 32 * 1024 * 1024  # No scheduler takes more, whatever its models.
 
 
@@ -41,6 +42,8 @@ class Ask(NamedTuple):
             options.get("stream", False),
         )
         allowed_s = DEFAULT_DEADLINE_S if deadline_ms is None else seconds_in(deadline_ms) or math.inf
+        if _LONGEST_S < allowed_s < math.inf:
+            allowed_s = _LONGEST_S
         try:
             is_streamed = msgspec.convert(stream, bool, strict=False)
         except msgspec.ValidationError:

@@ -105,7 +105,7 @@ def take_turn_blocking(turns: Turns, deadline_s: float, wait_s: float) -> Turn |
     given, has_come = threading.Event(), False
     turn = turns.ask(deadline_s, monotonic(), given.set)
     try:
-        has_come = given.wait(min(wait_s, threading.TIMEOUT_MAX))
+        has_come = given.wait(wait_s)
     finally:
         if not has_come:
             end_turn(turn)

@@ -6,7 +6,7 @@ from collections.abc import Callable
 import msgspec
 
 from lanternfall.api.reply.writer import END_OF_COMMENT, KEEP_ALIVE
-from lanternfall.client.events import MAX_EVENTS_KEPT, EventSieve, fields_of, place_of, text_of
+from lanternfall.client.events import EventSieve, fields_of, place_of
 
 _OWN_LINES = (b"id:", b"status:", b":")
 # One HTTP chunk that is one event, whose id says that the reply goes on. Nearly every read is one.
@@ -19,6 +19,7 @@ class PlainEvents(EventSieve):
     def __init__(self, *, is_batch: bool = False) -> None:
         super().__init__(is_batch=is_batch)
         self._count = 0
+        self._first = b""  # The first event.
         self._held = b""  # Written together with the next event, as `EventWriter` does.
 
     @property
@@ -32,8 +33,7 @@ class PlainEvents(EventSieve):
         self.event_id, event = ordinary.groups()
         write(b"%x\r\n%b\r\n" % (len(event), event))
         self._count += 1
-        if self._count <= MAX_EVENTS_KEPT:
-            self._delivered.append(event)
+        self._keep(event)
         return True
 
     def keep_alive(self) -> bytes:
@@ -46,6 +46,7 @@ class PlainEvents(EventSieve):
         lines = sifted.splitlines(keepends=True)
         if not (events := b"".join([line for line in lines if not line.startswith(_OWN_LINES)])):
             return b""
+        self._first = self._first or events.partition(b"\n\n")[0]
         self._count += events.count(b"\n\n")
         if (
             self._count == 1 and self.event_id and not self.is_over
@@ -62,18 +63,10 @@ class PlainEvents(EventSieve):
     @property
     def created_s_and_model(self) -> tuple[int, str]:
         """As the first event of a stream of Responses gave them, if there has been one."""
-        data = fields_of(b"".join(self._delivered[:1]).partition(b"\n\n")[0]).get(b"data", b"")
+        data = fields_of(self._first).get(b"data", b"")
         response = msgspec.json.decode(data).get("response", {}) if data.startswith(b"{") else {}
         return response.get("created_at", 0), response.get("model", "")
 
     def after_held(self, events: bytes) -> bytes:
         held, self._held = self._held, b""
         return held + events
-
-    def _keep(self, events: bytes) -> None:
-        if self._count <= MAX_EVENTS_KEPT:
-            self._delivered.append(events)
-
-    def delivered_text(self) -> str:
-        """Returns nothing for a long reply. The text only saves time, if the reply's pod is lost too."""
-        return text_of(self._delivered) if self._count <= MAX_EVENTS_KEPT else ""
