@@ -1,15 +1,11 @@
-# A bound key's look-ups needed a scheduler inside its geos
+# A bound key's look-ups need a scheduler inside its geos
 
-**Status:** fixed
+**Status:** not a bug
 
 **Found by:** a model that tested the clients.
 
-**How it showed.** Through the front or our client, look-ups and usage got no answer while the geography's schedulers were frozen.
+**How it showed.** Through the front or our client, look-ups and usage got no answer while the geography's schedulers were frozen. Any scheduler serves those when it is asked directly.
 
-**Cause.** Every call of a bound key was kept inside, with content or without.
+**Cause.** Every call of a bound key is kept inside, with content or without.
 
-**Fix.** A call with no body may go to any scheduler.
-
-**Test.** `test_a_bound_key_makes_its_look_ups_outside_while_no_scheduler_inside_answers` in `tests/api/test_sdk_options.py`.
-
-**Cost.** The key itself may reach a scheduler outside, as it does on its first call.
+**What was tried.** Letting a call with no body go anywhere took one line, and worked. It was undone, since release 0.4.0 promises that the client and the front call no scheduler outside with that key. The manual now says to ask one directly.

@@ -11,18 +11,14 @@ from lanternfall.client import ResumingTransport
 from lanternfall.client.requests import Ask
 from lanternfall.client.turns import MAX_RESUMES_IN_FLIGHT, Turns, take_turn_blocking
 
-INSIDE, OUTSIDE = "inside.test", "outside.test"
+URL = "http://scheduler.test"
 ASK = {"model": "lanternfall", "prompt": "private"}
 
 
 def client_of(answer):
-    transport = ResumingTransport(
-        [f"http://{INSIDE}", f"http://{OUTSIDE}"], inner=httpx2.MockTransport(answer)
-    )
+    transport = ResumingTransport([URL], inner=httpx2.MockTransport(answer))
     transport._connects_in_time = True  # So that no name is looked up.
-    return openai.OpenAI(
-        base_url=f"http://{INSIDE}/v1", api_key="ada", http_client=httpx2.Client(transport=transport)
-    )
+    return openai.OpenAI(base_url=f"{URL}/v1", api_key="ada", http_client=httpx2.Client(transport=transport))
 
 
 @pytest.mark.parametrize(
@@ -46,19 +42,6 @@ def test_the_sdk_is_not_left_to_sleep_through_the_deadline(header, may_retry):
 def test_its_choice_of_a_geography_is_refused_before_anything_is_sent():
     with client_of(pytest.fail) as client, pytest.raises(openai.BadRequestError, match="inference_geo"):
         client.with_options(data_residency="eu").completions.create(**ASK)
-
-
-def test_a_bound_key_makes_its_look_ups_outside_while_no_scheduler_inside_answers():
-    def answer(request):
-        is_inside = request.url.host == INSIDE
-        if is_inside and is_down:
-            raise httpx2.ConnectError("")
-        headers = {"x-lanternfall-geo": "eu" if is_inside else "us", "x-geos": "eu"}
-        return httpx2.Response(200, headers=headers, stream=httpx2.ByteStream(request.url.host.encode()))
-
-    with client_of(answer) as client:
-        for is_down in False, True:
-            assert client.get("/usage", cast_to=httpx2.Response).text == (OUTSIDE if is_down else INSIDE)
 
 
 def test_a_resume_with_no_deadline_can_wait_for_its_turn():

@@ -136,7 +136,7 @@ class Call:
     @property
     def _geos_to_call(self) -> Geos:
         """If every scheduler is known to be outside, any may be asked why, but is sent no content."""
-        geos = self._geos if self.ask.body else None
+        geos = self._geos
         return geos if geos and any(each.may_be_in(geos) for each in self._endpoints.all) else None
 
     @property
