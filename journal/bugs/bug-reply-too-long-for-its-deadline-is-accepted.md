@@ -1,6 +1,6 @@
 # A reply that is too long for its deadline is accepted
 
-**Status:** given up
+**Status:** fixed for replies that need over twice their deadline
 
 **Found by:** a model that read the manual and the journal (A32)
 
@@ -12,4 +12,8 @@
 
 It was then tried alone. An idle fleet refused such replies, and 11 of 59 tests of deadlines failed because they rely on that use. `429` tells a client to retry what can never succeed, and `400` would rest on an estimate of the engine's speed. The manual of `4dbbd817` says that such a reply is accepted, so this was not kept either.
 
-**Test.** `tests/scheduler/test_what_can_finish.py::test_a_reply_that_is_too_long_for_its_deadline_is_not_accepted` is expected to fail.
+**Fix.** The scheduler answers `400 deadline_too_short` if the known length takes over twice the deadline on the fastest profile, or on a pod that has proved faster. The factor leaves room for a wrong estimate. It never judges by `max_tokens` alone, by `ignore_eos` beside a stop, or by the default profile on real engines, which a small model beats tenfold.
+
+**Test.** `test_a_reply_that_is_known_to_need_over_twice_its_deadline_is_not_accepted` in `tests/scheduler/test_what_can_finish.py`. The core campaign works out by itself which requests may get that error.
+
+**Cost.** A program that asks for as many tokens as fit in a deadline, with `ignore_eos`, must ask for fewer or leave that option out. Five tests did that. Each now asks for a reply that still cannot end in time, and asserts what it did before.

@@ -120,7 +120,7 @@ def test_a_client_that_outruns_the_copy_of_a_reply_completed_just_in_time_gets_i
 @pytest.mark.parametrize("habit", [Habit.SILENT, Habit.STOCK])
 def test_an_error_that_its_client_heard_outlasts_a_scheduler_that_dies_just_after(habit):
     async def story(world):
-        client = client_of(world, 500, allowed_s=3.0)
+        client = client_of(world, 200, allowed_s=3.0)
         client.habit = habit
         await read(client, "west-scheduler-2")
         await asyncio.sleep(0.001)

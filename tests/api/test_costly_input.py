@@ -2,8 +2,9 @@
 
 import asyncio
 import json
+import multiprocessing
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from types import SimpleNamespace
 
 import psutil
@@ -37,8 +38,7 @@ def test_numbers_that_take_long_to_read_are_refused(number, count):
     assert read_fields(body(count // 20))["prompt"] == "a"
 
 
-@pytest.mark.parametrize("kind", [ByteLevelEncoder, PacedEncoder])
-def test_a_long_word_leaves_its_tokenizer_no_larger(kind):
+def growth_mb_from_a_long_word(kind):
     encoder, word = kind(TOKENIZER._read()), " " * 2_000_000
 
     def size_mb():
@@ -47,8 +47,16 @@ def test_a_long_word_leaves_its_tokenizer_no_larger(kind):
 
     with ThreadPoolExecutor(1) as thread:
         before_mb, tokens = size_mb(), thread.submit(encoder.encode, word).result()
-        assert size_mb() - before_mb < 40  # It took 80.
+        growth_mb = size_mb() - before_mb
     assert TOKENIZER.decode(memoryview(tokens).cast("I")) == word
+    return growth_mb
+
+
+@pytest.mark.parametrize("kind", [ByteLevelEncoder, PacedEncoder])
+def test_a_long_word_leaves_its_tokenizer_no_larger(kind):
+    """What the allocator can give back depends on all that a process has done, so this takes a new one."""
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
+        assert process.submit(growth_mb_from_a_long_word, kind).result() < 40  # It took 80.
 
 
 def burn(seconds):

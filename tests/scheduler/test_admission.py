@@ -53,7 +53,7 @@ def test_a_disconnect_frees_memory_at_once(after_s):
 @pytest.mark.parametrize("pod_is_frozen", [False, True])
 def test_the_deadline_error_comes_before_the_deadline(deadline_s, pod_is_frozen):
     rig = Rig(decode=1)
-    client = rig.ask(100, 2000, deadline_s=deadline_s)
+    client = rig.ask(100, 2000, deadline_s=deadline_s, ignore_eos=False, sim_output_tokens=2000)
     rig.run_for(0.2)
     if pod_is_frozen:
         rig.cluster.hosts[pod_of(client)].pause()

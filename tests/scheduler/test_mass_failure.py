@@ -157,7 +157,7 @@ def test_a_running_stream_is_not_slowed_past_its_deadline_for_recoveries_that_ca
 
 @pytest.mark.parametrize(
     ("tokens", "deadline_s"),
-    [(3000, 300), (30_000, 100)],
+    [(3000, 300), (30_000, 500)],
     ids=["with time to spare", "that cannot end in time"],
 )
 def test_a_long_reply_does_not_keep_its_server_from_a_recovery_that_cannot_wait(tokens, deadline_s):

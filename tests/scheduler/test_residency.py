@@ -44,7 +44,7 @@ def test_a_narrowed_request_leaves_the_idle_pods_beside_its_scheduler(policy):
 
 def test_a_stream_outlives_one_region_inside_and_ends_with_an_error_when_all_are_lost():
     rig = rig_of()
-    first, second = rig.ask(500, 200, **EU), rig.ask(500, 2000, deadline_s=22, **EU)
+    first, second = rig.ask(500, 200, **EU), rig.ask(500, 1500, deadline_s=22, **EU)
     rig.run_for(1)
     kill_pods(rig, "r1")
     rig.run_for(12)

@@ -186,7 +186,7 @@ def test_memory_that_is_reserved_for_long_replies_counts_against_their_tenants_s
     for _ in range(3):
         rig.ask(50, 400, tenant="small")
     for _ in range(7):
-        rig.ask(50, 30_000)
+        rig.ask(50, 30_000, deadline_s=500)
     rig.run_for(3)
     fair_share = rig.schedulers()[0].pool.fair_share
     assert fair_share.quota_status("large") is QuotaStatus.DOMINANT
@@ -205,11 +205,17 @@ def test_what_only_another_regions_pods_can_hold_is_served_there(monkeypatch, pr
     assert burst(rig, 3, prompt, max_tokens, gap_s=3) == ["length"] * 3
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A reply that never could be on time is not refused"
+@pytest.mark.parametrize(
+    ("tokens", "more", "outcome"),
+    [
+        (5000, {}, "deadline_too_short"),
+        (450, {}, "deadline_too_short"),
+        (400, {}, "deadline_exceeded"),
+        (5000, {"ignore_eos": False, "sim_output_tokens": 100}, "stop"),
+    ],
 )
-def test_a_reply_that_is_too_long_for_its_deadline_is_not_accepted():
+def test_a_reply_that_is_known_to_need_over_twice_its_deadline_is_not_accepted(tokens, more, outcome):
     rig = Rig(decode=1)
-    client = rig.ask(100, 5000, deadline_s=5)
-    rig.run_for(6)
-    assert client.outcome and not client.tokens
+    client = rig.ask(100, tokens, deadline_s=5, **more)
+    rig.finish()
+    assert (client.outcome, bool(client.tokens)) == (outcome, outcome != "deadline_too_short")

@@ -31,7 +31,7 @@ from lanternfall.protocol.tokens import (
 from lanternfall.scheduler.admission.fair_share import QuotaStatus
 from lanternfall.scheduler.admission.waiting import MAX_COUNTED_WAITS, MAX_OFFERS, WAIT_S
 from lanternfall.scheduler.pool import Shared
-from lanternfall.scheduler.routing.constraints import size_failure
+from lanternfall.scheduler.routing.constraints import length_failure, size_failure
 from lanternfall.scheduler.routing.grants import placement_of, with_prefill_on
 from lanternfall.scheduler.routing.offers import Offers
 from lanternfall.scheduler.routing.terms import RESUME_YIELDS_S, Terms
@@ -141,6 +141,12 @@ class Dispatcher:
         if failure := size_failure(
             stream, self._sequencer.position(stream), stream.pool.largest_memory_blocks
         ):
+            self._lifecycle.fail(stream, failure)
+        return failure is not None
+
+    def fails_for_its_length(self, stream: Stream) -> bool:
+        """Ends a new request whose reply no pod could make in time."""
+        if failure := length_failure(stream):
             self._lifecycle.fail(stream, failure)
         return failure is not None
 

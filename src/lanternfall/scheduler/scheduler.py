@@ -257,7 +257,7 @@ class Scheduler(Node):
             self.unfinished.seek_clients_tokens(stream, request.resume)
             self.resumes.begin(stream, request.resume)
             return
-        if self.dispatcher.fails_for_its_size(stream):
+        if self.dispatcher.fails_for_its_size(stream) or self.dispatcher.fails_for_its_length(stream):
             return
         self.counters.offered += 1
         pool.offered += 1

@@ -22,6 +22,8 @@ from lanternfall.scheduler.streams.stream import Stream
 
 _NO_ROOM = -1.0  # Even a context that is all cached in that region may not go there.
 _TRIES_ELSEWHERE = 3  # After so many, a request may use a region that is being evacuated.
+_HOPELESS = 2.0  # Times its deadline. A reply that needs less is tried, since a profile is only an estimate.
+_DEFAULT_STEP_MS = Profile().decode_d_ms
 
 
 @dataclass(slots=True)
@@ -167,3 +169,28 @@ def size_failure(stream: Stream, made_tokens: int, blocks: int) -> EngineFailure
         f"A pod has memory for {room_tokens} tokens of prompt and reply, and the prompt has {prompt_tokens}."
     )
     return EngineFailure(400, "context_length_exceeded", rule, culprit)
+
+
+def length_failure(stream: Stream) -> EngineFailure | None:
+    """The error for a reply whose known length would take far more than its time, alone on the fastest pod."""
+    request, pool = stream.request, stream.pool
+    if not request.known_tokens or request.has_default_deadline:
+        return None
+    prompt_tokens = len(request.tokens) // TOKEN_BYTES
+    may_stop = request.has_stops or request.is_passthrough
+    least = (request.sampling.min_tokens if request.sampling else 0) if may_stop else request.known_tokens
+    tokens = min(least, request.max_tokens, pool.cluster_state.window_tokens() - prompt_tokens)
+    needed_s = tokens * min(profile.step_s(1, prompt_tokens) for profile in pool.profiles)
+    if needed_s <= _HOPELESS * request.allowed_s:
+        return None
+    # A real engine that nobody has calibrated may be many times as fast as the default profile.
+    if pool.model.abilities.reports_limits and any(p.decode_d_ms == _DEFAULT_STEP_MS for p in pool.profiles):
+        return None
+    needed_s *= min([1.0, *(pod.load.slowdown for pod in pool.cluster_state.pods.values())])
+    if needed_s <= _HOPELESS * request.allowed_s:
+        return None
+    rule = (
+        f"The reply must have {tokens} tokens, which take about {needed_s:.1f} s on an idle pod, "
+        f"and `X-Deadline-Ms` allows {request.allowed_s:.1f} s."
+    )
+    return EngineFailure(400, "deadline_too_short", rule, "X-Deadline-Ms")
