@@ -132,13 +132,13 @@ class StrictClients:
     def breach(self, check: str, client: StrictClient, what: str) -> None:
         self.breaches.append(f"{check}: at {self.clock.now_s:.3f} s, {client.id} {what}")
 
-    def is_hopeless(self, client: StrictClient) -> bool:
-        """Whether it is new, and says that its reply needs over twice its deadline on the fastest kind of pod."""
+    def is_hopeless(self, client: StrictClient, left_s: float) -> bool:
+        """Whether it is new, and says that its reply needs over twice its time on the fastest kind of pod."""
         ask, fleet = client.ask, self._fleet
         kinds = {pool.profile for region in fleet.regions for pool in region.pool_named.values()}
         profiles = [(fleet.for_model(ask.model) if ask.model else fleet).profiles[kind] for kind in kinds]
         needed_s = ask.max_tokens * min(profile.step_s(1, len(ask.prompt)) for profile in profiles)
-        return ask.ignore_eos and not client.accepted and needed_s > 2 * ask.deadline_s
+        return ask.ignore_eos and not client.accepted and needed_s > 2 * left_s
 
     def had_time(self, client: StrictClient) -> bool:
         """Whether it could have recovered from the last fault, and then had its whole reply at the TPOT SLO."""
@@ -356,7 +356,9 @@ class StrictApiServer(ApiServerInterface):
     def failed(self, request: Request, failure: EngineFailure) -> None:
         """A campaign sends no request that no pod has memory for, so only a hopeless deadline may end so."""
         if client := self._listener(request):
-            if failure.code != "deadline_too_short" or not self._clients.is_hopeless(client):
+            if failure.code != "deadline_too_short" or not self._clients.is_hopeless(
+                client, request.allowed_s
+            ):
                 self._clients.breach("failed", client, f"got {failure.status} for `{failure.param}`")
             self._clients.finish(client, failure.code)
         else:

@@ -190,7 +190,7 @@ def length_failure(stream: Stream) -> EngineFailure | None:
     if needed_s <= _HOPELESS * request.allowed_s:
         return None
     rule = (
-        f"The reply must have {tokens} tokens, which take about {needed_s:.1f} s on an idle pod, "
-        f"and `X-Deadline-Ms` allows {request.allowed_s:.1f} s."
+        f"The reply must have {tokens} tokens, which take about {1000 * needed_s:.0f} ms on an idle pod, "
+        f"and `X-Deadline-Ms` allows {1000 * request.allowed_s:.0f}."
     )
     return EngineFailure(400, "deadline_too_short", rule, "X-Deadline-Ms")
