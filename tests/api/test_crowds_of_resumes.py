@@ -14,7 +14,7 @@ import pytest
 
 from lanternfall.client import AsyncResumingTransport, ClientTimeouts
 from lanternfall.client.turns import MAX_RESUMES_IN_FLIGHT, Turns, end_turn, take_turn, take_turn_blocking
-from tests.api.rig import completion, eventually
+from tests.api.rig import completion, eventually, set_clients_clock
 from tests.api.test_quotas import exhaust
 
 pytestmark = pytest.mark.virtual_time
@@ -22,6 +22,14 @@ pytestmark = pytest.mark.virtual_time
 PATIENT = ClientTimeouts(silence_s=600, admission_s=600)
 EVENTS = {"Content-Type": "text/event-stream", "X-Resume-From": "id"}
 ONE_REGION = {"here": ["http://lost"], "beside it": ["http://near"]}
+
+
+@pytest.fixture(autouse=True)
+def client_in_virtual_time(monkeypatch):
+    """Its modules have bound the real clock, by which a slow machine would cut its searches short."""
+    set_clients_clock(monkeypatch, lambda: time.monotonic())
+    for module in "endpoints", "geos", "probes":
+        monkeypatch.setattr(f"lanternfall.client.{module}.monotonic", lambda: time.monotonic())
 
 
 class Schedulers(httpx2.AsyncBaseTransport):
