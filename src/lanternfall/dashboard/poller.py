@@ -126,6 +126,12 @@ class Poller:
     def recent_requests(self, containing: str) -> list[RequestStats]:
         return self._snapshot_builder.requests.newest(containing)
 
+    async def pick_request(self, request_id: str) -> dict[str, Any]:
+        """Looks it up, and brings its row among the recent requests up to date."""
+        record = await self.look_up(request_id)
+        self._snapshot_builder.requests.note_record(record)
+        return record
+
     async def look_up(self, request_id: str) -> dict[str, Any]:
         """The record of any tenant's request, from whichever scheduler answers first."""
         unknown = InputError("no accepted request has that id")
@@ -139,8 +145,7 @@ class Poller:
                             raise InputError("records as old as that request's are no longer kept")
                         raise unknown
                     if response.status == 200:
-                        self._snapshot_builder.requests.note_record(record := dict(await response.json()))
-                        return record
+                        return dict(await response.json())
             except (aiohttp.ClientError, OSError):
                 continue
         raise NotDone("no scheduler can look it up just now")

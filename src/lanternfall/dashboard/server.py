@@ -268,7 +268,7 @@ class Dashboard:
         return json_response(shown)
 
     async def _show_request(self, request: web.Request) -> web.Response:
-        return json_response(await self._poller.look_up(request.match_info["id"]))
+        return json_response(await self._poller.pick_request(request.match_info["id"]))
 
     async def _chat(self, request: web.Request) -> web.StreamResponse:
         ask = msgspec.json.decode(await request.read(), type=ChatRequest)
