@@ -90,6 +90,12 @@ def test_bound_models_take_turns_during_faults_and_stay_inside_their_geography()
     assert all(report.seen["ChangeModel"] and report.seen["served in a named geo"] for report in reports)
 
 
+@pytest.mark.parametrize("seed", [SEEDS_OF_BOUND_MODELS[n] for n in (1, 3)])
+def test_most_bound_requests_are_served_while_their_models_take_turns(seed):
+    report = run_seed(seed)
+    assert report.seen["served in a named geo"] > report.seen["bound requests"] / 2
+
+
 @pytest.mark.parametrize("seed", [180024, 901453, 902139, 904044, 904691])
 def test_a_seed_that_once_held_memory_for_a_minute_passes(seed):
     assert run_seed(seed).breaches == []
