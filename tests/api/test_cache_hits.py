@@ -94,6 +94,22 @@ async def test_two_resumes_at_once_from_before_the_first_token_report_one_hit(ri
     assert one == other
 
 
+async def test_a_resume_knows_its_hit_though_the_attempt_that_was_left_had_waited_for_a_prefix(rig):
+    first, other = await rig.start("a", stepping=True), await rig.start("b", stepping=True)
+    body = completion(5, stream_options={"include_usage": True})
+    heard = await (await first.open(body)).until(lambda heard: heard.marks)
+    first.core.api_server.placed(first.core.last, replace(PLACEMENT, awaits_prefix=True))
+    await hang_up_on(first, heard)
+    await eventually(lambda: not first.records.writer.unsaved_facts)
+    resumed = await other.open(body, last_event_id=heard.marks[0][0])
+    other.core.api_server.placed(other.core.last, replace(PLACEMENT, awaits_prefix=True))
+    other.core.api_server.measured(other.core.last, 1)
+    other.core.emit(7)
+    told = (await resumed.until()).events[-2]["usage"]
+    assert told["prompt_tokens_details"]["cached_tokens"] == 1
+    assert (await rig.final(other, heard.id))["usage"] == told
+
+
 async def test_the_ending_of_such_a_resume_does_not_wait_for_a_scheduler_that_is_silent(rig):
     first, other = await rig.start("a", stepping=True), await rig.start("b")
     heard = await (await first.open(completion())).until(lambda heard: heard.marks)

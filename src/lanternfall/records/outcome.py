@@ -199,7 +199,12 @@ def cache_hit(deciding: Fact, legs: tuple[Fact, ...]) -> int | None:
         plan for leg in legs for plan in leg.plans if plan.predicted_s is not None and plan.at_ms <= made_ms
     ]
     is_traced = not legs[0].leg and not all(leg.start_position for leg in legs[1:])
-    if not is_traced or any(plan.estimated or plan.awaits_prefix for plan in plans):
+    # An earlier plan's hit only caps that of the last, so it need not have come true.
+    if (
+        not is_traced
+        or any(plan.estimated for plan in plans)
+        or any(plan.awaits_prefix for plan in plans[-1:])
+    ):
         return None
     return min((plan.cached_tokens or 0 for plan in plans), default=None)
 

@@ -1,0 +1,11 @@
+# A plan that was left hid a resume's cache hit
+
+**Found by** the audit in CI, once. A client hung up 6 ms after its `200` and resumed elsewhere. With no fault, it was billed with an unknown hit.
+
+**Cause.** When a resume makes the first token, its hit is the least of all its plans' hits, so that a client gains nothing from its own abandoned prefill. The first plan waited for a prefix that another request was computing, and was left before that was confirmed. Any unconfirmed plan made the hit unknown.
+
+**Fix.** Only the plan that made the token must be confirmed. The earlier ones cap it with what they quoted.
+
+**Test.** `test_a_resume_knows_its_hit_though_the_attempt_that_was_left_had_waited_for_a_prefix` in `tests/api/test_cache_hits.py`.
+
+**Cost.** If the awaited prefix never came, and the first attempt computed it before it was left, the resume is credited with it. A settler of 0.4.0 still bills such a hit as unknown.
