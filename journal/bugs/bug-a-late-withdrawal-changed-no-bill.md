@@ -13,7 +13,7 @@ The final answer and the row stay as they are. The correction's key has the id, 
 
 The archive may drop the verdict first, so a settler copies each verdict that bills a completion with no receipt to the usage table (`tests/records/test_dropped_verdicts.py`).
 
-**What is left.** If the corrected try had carried its call's one bill, the call is free.
+**What is left.** If the corrected try had carried its call's one bill, the call is free. A test of that in `tests/records/test_bills.py` is expected to fail.
 
 **Test.** `test_a_withdrawal_that_comes_after_its_verdict_is_corrected_once` in `tests/records/test_usage.py`.
 

@@ -275,6 +275,30 @@ async def test_a_call_ends_with_the_bill_of_its_best_try_in_whatever_order_they_
     assert await corrected_bills(rig) == best
 
 
+async def test_only_the_latest_bills_can_be_moved(rig, monkeypatch):
+    monkeypatch.setattr(carriers, "IN_A_CHUNK", 2)
+    monkeypatch.setattr("lanternfall.records.saving.MAX_CHUNKS", 2)
+    for call in range(7):
+        await rig.ship(unfinished("cancelled", "client_disconnected", 1, request(call), call=b"%d" % call))
+        await billed(rig)
+    await rig.ship(*(ended(request(call, 4), call=b"%d" % call) for call in (1, 2)))
+    await billed(rig)
+    bills = await corrected_bills(rig)
+    assert [request(call).id in bills for call in (1, 2)] == [True, False]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A settler remembers only a call's best try.")
+async def test_a_completion_that_is_withdrawn_after_its_verdict_leaves_the_bill_to_the_next_try(rig):
+    await rig.ship(replace(UNSENT, call=CALL))
+    for minutes in 1, 7 * 60, 7 * 60 + 15:
+        await billed(rig, NOON_MS + 60_000 * minutes)
+    await rig.ship(ended(NEXT, call=CALL))
+    await billed(rig)
+    await rig.ship(replace(HUNG_UP, call=CALL, position=0))
+    await billed(rig)
+    assert await corrected_bills(rig) == {NEXT.id: 10}
+
+
 async def test_tries_that_each_outdo_the_last_gain_no_more_than_the_credit(rig):
     size = FIRST_CREDIT_TOKENS // 2
     for n in range(1, 15):
