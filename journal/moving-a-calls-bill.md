@@ -5,15 +5,26 @@
 | Option | Why not |
 |---|---|
 | Excuse the second bill in the checker | We did that for an hour. It is still two bills |
-| Bill the better try, and correct the other | A program that reads only rows, as those written for 0.4.0 do, would get two bills after a partition where it had one |
+| Always bill the better try, and correct the other | A program that reads only rows, as those written for 0.4.0 do, would get two bills after a partition where it had one |
 | Remember the page of every billed call, and read the verdict back | It doubles the 32 MB of calls in each partition, and fails once the archive has dropped that page |
 | One key of the table for each such call | A partition of the network would write thousands of keys a second, and none is ever deleted |
 | Delete the contests, and correct every wrong order | Two tries in a row are shipped out of order with no fault, so final answers would often name the wrong one |
-| **Remember the bills that may yet be outdone, and move one by a pair of corrections** | Chosen |
+| **Remember the bills that may yet be outdone, and move one by corrections** | Chosen |
 
 A settler keeps the id and the usage of each such *carrier*: a billed unfinished try, or a completed one that is in doubt, has a rival pending, or arrived while a trio was silent. The comparison is made as verdicts are read back, so it also mends what a restart or a rival settler has decided wrongly, in whichever order their verdicts came.
 
-The later try is waived and the pair moves the bill, so the rows have one bill too. The exception is a try that completes after an unfinished one was billed. A reply that was received whole must be on a bill, so it is billed, and one correction takes the other off.
+Of two completed tries, the one that is heard of later is waived, and a pair of corrections moves the bill. A try that outdoes an unfinished one is billed in the rows, and one correction takes the other off. So a program that ignores corrections gets what 0.4.0 gave it.
+
+**What we got wrong.** A model that tested the first version found four faults in it.
+
+| Fault | Fix |
+|---|---|
+| A longer unfinished try was waived too, so the rows alone billed 2 tokens for 151, as did any export of 0.4.0 | It is billed in the rows |
+| A correction was listed with its own request's hour, which the customer may have closed | A move is listed with the later try's hour |
+| A correction left its try among the unknown hits and the doubts | It has those columns too |
+| Each correction was a key, so 107,520 took two minutes to export, and the listing was cut at 100,000 | A tenant's hour has 32 keys at most |
+
+The campaign's check had also stopped asking that the rows have the longest try. It asks that again.
 
 **Cost.** While a trio is silent, each keyed completion takes about 110 more bytes of the table, in a ring of 131,072 for each partition. That is 24 s of 22,000 requests/s, or three hours of 50. A try that comes later than that leaves the bill under the other try's id. Each correction is kept for good, so it takes at least 1,000 tokens of credit.
 

@@ -15,7 +15,7 @@ from lanternfall.records.log import Kind
 from lanternfall.records.lookups import NotAccepted
 from lanternfall.records.marks import FOREVER_MS, Mark, encode_mark
 from lanternfall.records.outcome import outcome
-from lanternfall.records.usage import Query, export_usage
+from lanternfall.records.usage import Correction, Query, export_usage
 from lanternfall.records.verdicts import AWAIT_RECEIPT_MS, append_verdicts, verdict_of
 from lanternfall.records.waivers import (
     BILLED_PER_WAIVED,
@@ -275,6 +275,34 @@ async def test_a_call_ends_with_the_bill_of_its_best_try_in_whatever_order_they_
     assert await corrected_bills(rig) == best
 
 
+async def test_a_correction_has_every_column_and_is_listed_with_the_hour_of_the_try_that_caused_it(rig):
+    await rig.ship(unfinished("cancelled", "client_disconnected", call=CALL, cached_tokens=None, plans=()))
+    await billed(rig)
+    later = request(1, 4, NOON_MS + 3600_000)
+    await rig.ship(ended(later, call=CALL))
+    await billed(rig, later.deadline_ms)
+    closed, current = Query(to_s=later.arrived_ms // 1000), Query("acme", later.arrived_ms // 1000)
+    named = REF.id, "2027-01-08T12:00:00Z", "acme", "lanternfall"
+    assert (await export_usage(rig.table, closed)).corrections == []
+    assert (await export_usage(rig.table, current)).corrections == [
+        Correction(*named, -1, -100, 0, 0, 0, -1, -100)
+    ]
+
+
+async def test_many_corrections_take_few_keys(rig):
+    for position in 1, 2:
+        refs = (request(n, 4 * position) for n in range(200))
+        await rig.ship(
+            *(
+                unfinished("cancelled", "client_disconnected", position, ref, call=b"%d" % n)
+                for n, ref in enumerate(refs)
+            )
+        )
+        await billed(rig)
+    assert list((await corrected_bills(rig)).values()) == [2] * 200
+    assert len(await rig.table.keys_under("corrections.")) <= 32
+
+
 async def test_only_the_latest_bills_can_be_moved(rig, monkeypatch):
     monkeypatch.setattr(carriers, "IN_A_CHUNK", 2)
     monkeypatch.setattr("lanternfall.records.saving.MAX_CHUNKS", 2)
@@ -306,7 +334,7 @@ async def test_tries_that_each_outdo_the_last_gain_no_more_than_the_credit(rig):
             unfinished("cancelled", "client_disconnected", n, request(n), call=CALL, prompt_tokens=size)
         )
         await billed(rig)
-    assert len(await corrected_bills(rig)) >= 14 - OVERDRAWING_REPEATS
+    assert len(await corrected_bills(rig)) == 14 - OVERDRAWING_REPEATS
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -403,14 +431,15 @@ async def test_a_try_with_more_tokens_takes_the_bill_if_a_settler_that_lacked_it
 
     rig.log.append = append_after_the_rival
     await rig.settle(runner)
-    assert await billed(rig) == [(1, 100, 1, 1)]
+    assert await billed(rig) == [(2, 200, 10, 0)]
     assert await corrected_bills(rig) == {NEXT.id: 9}
 
 
 async def test_a_try_that_comes_after_another_was_billed_takes_its_bill_if_it_is_longer_or_completes(rig):
     for number, (position, longest) in enumerate(((5, 0), (4, 0), (5, 0), (9, 3), (7, 3))):
         await rig.ship(unfinished("cancelled", "client_disconnected", position, request(number), call=CALL))
-        assert await billed(rig) == [(1, 100, 5, number)]
+        await billed(rig)
+        assert waived_tries(rig)[request(number).id] == (number != longest)
         assert list(await corrected_bills(rig)) == [request(longest).id]
     await rig.ship(ended(request(5), call=CALL, position=2))
     await billed(rig)

@@ -276,7 +276,7 @@ async def test_a_completion_that_waits_for_a_lost_scheduler_is_in_a_hole_until_i
 
 
 WITHDRAWALS = {
-    "a whole reply": (0, [(-1, -100, 0, -10)]),
+    "a whole reply": (0, [(-1, -100, 0, -10, -1)]),
     "a stream": (7, [(0, 0, 0, -3)]),
     "only its ending": (10, []),
 }

@@ -11,7 +11,7 @@ from typing import Self
 import msgspec
 from msgspec import Struct
 
-from lanternfall.records.corrections import Overcharge
+from lanternfall.records.corrections import Overcharge, whole_bill
 from lanternfall.records.facts import body_of, pack
 from lanternfall.records.marks import FOREVER_MS
 from lanternfall.records.verdicts import Verdict
@@ -27,16 +27,17 @@ class Carrier(Struct, frozen=True, array_like=True, gc=False):
     arrived_ms: int
     model: str
     prompt_tokens: int
-    cached_tokens: int
+    cached_tokens: int | None
     completion_tokens: int
     completed_ms: int  # `FOREVER_MS` if it is unfinished.
     is_billed: bool  # If not, the verdict that bills its call has yet to be read.
+    is_in_doubt: bool = False
 
     @classmethod
     def of(cls, key: bytes, verdict: Verdict, completed_ms: int) -> Self:
         named = key, verdict.id, verdict.arrived_ms, verdict.model
-        tokens = verdict.prompt_tokens, verdict.cached_tokens or 0, verdict.completion_tokens
-        return cls(*named, *tokens, completed_ms, not verdict.is_waived)
+        tokens = verdict.prompt_tokens, verdict.cached_tokens, verdict.completion_tokens
+        return cls(*named, *tokens, completed_ms, not verdict.is_waived, verdict.is_in_doubt)
 
     @property
     def tokens(self) -> int:
@@ -47,9 +48,9 @@ class Carrier(Struct, frozen=True, array_like=True, gc=False):
             return self.completion_tokens > other.completion_tokens
         return self.completed_ms < other.completed_ms
 
-    def overcharge(self, tenant: str, times: int) -> Overcharge:
-        numbers = 1, self.prompt_tokens, self.cached_tokens, self.completion_tokens
-        return Overcharge(self.request_id, self.arrived_ms, tenant, self.model, *(times * n for n in numbers))
+    def overcharge(self, tenant: str, times: int, listed_ms: int) -> Overcharge:
+        numbers = tuple(times * each for each in whole_bill(self))
+        return Overcharge(self.request_id, self.arrived_ms, tenant, self.model, numbers, listed_ms)
 
 
 _decode = msgspec.msgpack.Decoder(Carrier).decode

@@ -10,7 +10,7 @@ import msgspec
 from lanternfall.protocol.node import StoreEntry
 from lanternfall.records.carriers import Carriers
 from lanternfall.records.checkpoint import Checkpoint, checkpoint_key, read_checkpoint, stored_form
-from lanternfall.records.corrections import correct_withdrawals, save_overcharge
+from lanternfall.records.corrections import correct_withdrawals, save_overcharges
 from lanternfall.records.facts import pack
 from lanternfall.records.holes import holes_in, holes_of, keep_holes, save_holes
 from lanternfall.records.horizons import NOTHING_COUNTED, Horizon
@@ -189,7 +189,7 @@ class Saver:
                 await self._call(
                     partial(correct_withdrawals, self._log, self._bare_table, doubted, withdrawn)
                 )
-            await map_concurrently(partial(save_overcharge, self._table), overcharges)
+            await save_overcharges(self._table, overcharges)
             del settler.overcharges[: len(overcharges)]
             del settler.withdrawn_late[: len(withdrawn)]
             await add_usage(self._totals, self._partition, verdicts, checkpoint.through, note_added, begun_ms)

@@ -77,6 +77,9 @@ class Correction(Struct, frozen=True):
     prompt_tokens: int
     cached_tokens: int
     completion_tokens: int
+    requests_in_doubt: int = 0
+    requests_with_unknown_hit: int = 0
+    prompt_tokens_with_unknown_hit: int = 0
 
 
 class Export(Struct, frozen=True, kw_only=True):
@@ -86,7 +89,7 @@ class Export(Struct, frozen=True, kw_only=True):
     next_from: str | None = None  # With `has_more`, the `from` of the next page.
     counted_through: str | None = None  # The rows count every request that had completed by then.
     holes: list[Hole] = []
-    corrections: list[Correction] = []  # Of this page's hours.
+    corrections: list[Correction] = []  # Those that are listed with this page's hours.
 
 
 class Settled(Struct, frozen=True, tag=1):
@@ -304,9 +307,7 @@ async def _read_page(table: Table, hours: range, tenant: str | None) -> tuple[li
 
 def _correction(each: Overcharge) -> Correction:
     named = each.request_id, _written(each.arrived_ms // _HOUR_MS * 3600), each.tenant, each.model
-    return Correction(
-        *named, -each.requests, -each.prompt_tokens, -each.cached_tokens, -each.completion_tokens
-    )
+    return Correction(*named, *(-number for number in each.numbers))
 
 
 def _whole_hours(keys: list[str]) -> list[list[str]]:

@@ -186,8 +186,10 @@ class Waivers:
         return self.tries.others_grow_until_ms(found.deciding.request.id, found.call)
 
     def _is_outranked(self, found: Outcome) -> bool:
-        is_billed = (carrier := self.carriers.get(_key_of(found.call))) and carrier.is_billed
-        return is_billed or self.tries.is_outranked(found.deciding.request.id, found.call)
+        carrier = self.carriers.get(_key_of(found.call))
+        if carrier and carrier.is_billed and found.completion_tokens <= carrier.completion_tokens:
+            return True
+        return self.tries.is_outranked(found.deciding.request.id, found.call)
 
     def is_granted(self, request_id: str, has_claimed: bool) -> bool:
         """Returns what `grant` would for a completion with a receipt, to which it promises nothing new."""
@@ -265,10 +267,12 @@ class Waivers:
             return False
         self.credits.spend(tenant, tokens)
         self.credits.earn(tenant, -billed.tokens if best.is_billed else 0)
-        self._note_waived(call)
-        self.overcharges.append(billed.overcharge(tenant, 1))
-        if not best.is_billed:
-            self.overcharges.append(best.overcharge(tenant, -1))
+        later_ms = max(billed.arrived_ms, best.arrived_ms)
+        self.overcharges.append(billed.overcharge(tenant, 1, later_ms))
+        if best.is_billed:
+            self._note_waived(call)
+        else:
+            self.overcharges.append(best.overcharge(tenant, -1, later_ms))
         return True
 
     def _room_tokens(self, tenant: str, repeated_call: bytes) -> int:

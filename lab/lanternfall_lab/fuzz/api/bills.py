@@ -4,6 +4,7 @@ import json
 from collections import Counter
 from collections.abc import Collection, Iterator
 from datetime import datetime
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 from lanternfall_lab.fuzz.api.pipes import Exchange
@@ -20,7 +21,7 @@ _TOTALS = (
     "waived_requests",
     "prompt_tokens_with_unknown_hit",
 )
-_CORRECTED = _TOTALS[:4]
+_CORRECTED = [name for name in _TOTALS if name != "waived_requests"]
 _LAST_EVENTS = ("message", "message_stop", "response.completed", "response.incomplete")
 
 
@@ -145,11 +146,37 @@ def _one_bill(purchase: Purchase, tries: list[Answer]) -> Iterator[str]:
     billed = [final["id"] for final in completed if not final.get("waived")]
     if len(billed) != min(len(completed), 1):
         yield f"of {len(completed)} completed tries of one call, these are billed: {billed}"
+    # A completion earns the waiver even if the client then went on with another branch of that request.
+    steps = {step["event"] for final in tries if not final.get("waived") for step in final["timeline"]}
+    has_earned_waivers = billed or (purchase.may_branch and "completed" in steps)
     unfinished = [final["id"] for final in tries if not final.get("waived") and final not in completed]
-    if not completed and len(unfinished) > 1:
+    in_order = sorted((final for final in tries if final["id"] in unfinished), key=_arrived_s)
+    if not completed and not all(_needs_a_correction(*pair) for pair in pairwise(in_order)):
         yield f"no try of a call completed, and these are billed: {unfinished}"
+    tokens = {final["id"]: final["usage"]["completion_tokens"] for final in tries}
+    longest_billed = max((tokens[name] for name in unfinished), default=0)
+    if not has_earned_waivers and longest_billed < max(tokens.values(), default=0):
+        yield f"no billed try completed, and the rows lack the longest: {unfinished} are billed of {tokens}"
     for request_id in sorted(purchase.deliveries.keys() - {final["id"] for final in tries}):
         yield f"a request that was accepted is on no record: {request_id}"
+
+
+def _arrived_s(final: Answer) -> float:
+    return float(final["timeline"][0]["at"])
+
+
+def _needs_a_correction(earlier: Answer, later: Answer) -> bool:
+    """No verdict can wait for a longer try that begins after its deadline. `_right_try` still allows one bill."""
+    is_longer = later["usage"]["completion_tokens"] > earlier["usage"]["completion_tokens"]
+    return bool(is_longer and earlier["deadline"] and _arrived_s(later) > earlier["deadline"])
+
+
+def corrections_name_their_rows(corrections: list[Answer], finals: list[Answer]) -> Iterator[str]:
+    rows = {(each["id"], each["created"] // 3600 * 3600, each["tenant"], each["model"]) for each in finals}
+    for each in corrections:
+        hour_s = datetime.fromisoformat(each["hour"]).timestamp()
+        if (each["request_id"], hour_s, each["tenant"], each["model"]) not in rows:
+            yield f"usage: no request is in the row of the correction {each}"
 
 
 def _right_try(purchase: Purchase, tries: list[Answer], corrections: Collection[Answer]) -> Iterator[str]:
@@ -168,8 +195,10 @@ def _right_try(purchase: Purchase, tries: list[Answer], corrections: Collection[
         elif any(bill):
             yield f"{final['id']} is corrected to {bill}"
     names = [final["id"] for final in billed]
-    if len(billed) > 1:
-        yield f"even with the corrections, these tries of one call are billed: {names}"
+    if len(billed) != any(not final.get("waived") for final in tries):
+        yield f"with the corrections, these tries of one call are billed: {names}"
+    if any(final.get("waived") and not _completions_s(final) for final in billed):
+        yield f"a correction bills a try that did not complete: {names}"
     if completed := [final for final in tries if is_billed_as_completed(final)]:
         first_by_s = min(max(_completions_s(final)) for final in completed)
         if not any(final in completed and min(_completions_s(final)) <= first_by_s for final in billed):

@@ -381,6 +381,7 @@ async def _story(report: SeedReport, world: World) -> None:
     report.breaches += await _check_usage(world, finals)
     corrections = (await exports.read(world))["corrections"]
     report.seen["corrections"] += len(corrections)
+    report.breaches += bills.corrections_name_their_rows(corrections, finals)
     for purchase in purchases:
         report.breaches += bills.judge(purchase, finals, lost, world.witness.lost_power, corrections)
     exporting.cancel()
