@@ -11,6 +11,7 @@ The figures here are single runs of three nodes on a memory file system. They sh
 | Writing a restore's keys | 16 at a time: five hours at 100 ms a round trip, by arithmetic | As many as the store confirms in half a second, up to 2,048 or 512 KiB | 10 minutes |
 | `roll`'s limit of 180 s for a node | Two nodes took 168 and 152 s, and the third failed the roll. Most of that went in reading their disks | The limit begins once it has read that | |
 | NATS's collections, which go through every key | With a million keys, 600 MB of large writes and reads took 6.9 s of CPU, against 3.4 with none | Past 100,000 keys, Go's default lets the heap double, where we had allowed a quarter | 3.2 s, and 647 MB against 356 |
+| An empty archive's first copy of the table | It never ended in 30 minutes of runs, so no backup could be made. NATS goes through every key for each batch of 1,024, which took 0.4 s; any failed call began it all again; and no log was archived meanwhile | Batches are 16 times as large, a call is tried four times, and logs that press are copied between batches | |
 | A list of keys | Cut at 100,000 without a word | It is read in pages | |
 | A scheduler's question whether there is any tenant | It listed them all | It asks for their count | |
 

@@ -5,12 +5,13 @@ import os
 import shutil
 import zlib
 from functools import partial
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
 
 from lanternfall.cluster.store import monitor, seed
-from lanternfall.cluster.store.archive import archiver, holdings, parquet, scrub, service
+from lanternfall.cluster.store.archive import archiver, holdings, parquet, scrub, service, tables
 from lanternfall.cluster.store.archive.index import Archive
 from lanternfall.cluster.store.archive.mirror import Mirror
 from lanternfall.cluster.store.archive.places import Directory, open_place
@@ -122,6 +123,29 @@ async def test_a_tables_file_that_has_gone_is_made_again(rig, totals, tmp_path, 
         await rig.start(0)
     await rig.archivers[0].flush()
     assert results(tmp_path, rig.disk_of(0)) == WHOLE
+
+
+async def test_a_long_table_is_copied_though_calls_fail_and_holds_up_no_log(rig, totals, monkeypatch):
+    """Each batch has one key, and every other call for one fails."""
+    read, asked, log_ends = LiveLog.read, [], []
+
+    async def read_badly(live, after, *more):
+        if live._stream != "totals":
+            return await read(live, after, *more)
+        asked.append(after)
+        log_ends.append(rig.archives[0].shelf("log").last)
+        if len(asked) % 2 == 0:
+            raise StoreAway
+        return await read(live, after, None, 1)
+
+    for key in "def":
+        await totals.put(key, b"new")
+    await rig.append(100)
+    monkeypatch.setattr(LiveLog, "read", read_badly)
+    monkeypatch.setattr(tables, "rest", AsyncMock())
+    await rig.archivers[0].flush()
+    assert {each.subject[-1] for each in archived(rig, 0, "totals")} == set("abcdef")
+    assert log_ends[-1] > log_ends[0]
 
 
 async def test_a_replica_that_is_behind_leaves_no_hole_in_a_table(rig, totals, monkeypatch):

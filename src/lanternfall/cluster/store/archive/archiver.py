@@ -33,7 +33,7 @@ from lanternfall.cluster.store.archive.ranges import merged, missing_from, reach
 from lanternfall.cluster.store.archive.scrub import scrub
 from lanternfall.cluster.store.archive.service import Extent, Flushed
 from lanternfall.cluster.store.archive.shelf import Kind, Span
-from lanternfall.cluster.store.archive.tables import read_keys
+from lanternfall.cluster.store.archive.tables import TABLE_BATCH_BYTES, read_keys
 from lanternfall.cluster.store.monitor import UPLOADED_MARK, WHOLE_MARK
 from lanternfall.runtime.archive import (
     GARBLED,
@@ -196,13 +196,16 @@ class Archiver:
             await asyncio.to_thread(self._archive.forget_vanished)
             if not self._logs:
                 await self._list_streams()
-            found = await _each(self._live(name).unconfirmed_state() for name in self._logs)
-            states = {name: state for name, state in zip(self._logs, found, strict=True) if state}
-            has_holes = any(self._holes(name, state) for name, state in states.items())
-            if has_holes or None not in found:
-                self._say_if_whole(not has_holes)
-            pressing = [name for name, state in states.items() if self._is_pressing(name, state)]
-            await _each(self._copy_log(name, is_due=False) for name in pressing)
+            await self._copy_what_presses()
+
+    async def _copy_what_presses(self) -> None:
+        found = await _each(self._live(name).unconfirmed_state() for name in self._logs)
+        states = {name: state for name, state in zip(self._logs, found, strict=True) if state}
+        has_holes = any(self._holes(name, state) for name, state in states.items())
+        if has_holes or None not in found:
+            self._say_if_whole(not has_holes)
+        pressing = [name for name, state in states.items() if self._is_pressing(name, state)]
+        await _each(self._copy_log(name, is_due=False) for name in pressing)
 
     async def _upload(self) -> None:
         if self._mirror and self._manifest:
@@ -291,7 +294,8 @@ class Archiver:
         if whole_through >= state.last:
             return []
         after = 0 if state.config.get("allow_msg_ttl") else whole_through
-        keys, through = await read_keys(self._live(name), after, state)
+        live = LiveLog(self._connection, name, TABLE_BATCH_BYTES)
+        keys, through = await read_keys(live, after, state, self._copy_what_presses)
         files = in_files(keys, MAX_FILE_BYTES)
         lasts = [*(messages[-1].seq for messages in files[:-1]), through]
         firsts = [seq + 1 for seq in (after, *lasts[:-1])]

@@ -1,18 +1,40 @@
 """Reads from the store what an archive lacks of a table."""
 
-from lanternfall.runtime.archive import LiveLog, LiveState, Message
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import TypeVar
+
+from lanternfall.runtime.archive import BULK_BYTES, LiveLog, LiveState, Message
+from lanternfall.runtime.process import rest
+from lanternfall.runtime.store import TIMEOUT_S, StoreAway
+
+T = TypeVar("T")
+
+# For each batch NATS goes through every key, which takes 0.3 s after five years. So batches are large.
+TABLE_BATCH_BYTES = 4 * BULK_BYTES
+_TRIES = 4
 
 
-async def read_keys(live: LiveLog, after: int, state: LiveState) -> tuple[list[Message], int]:
+async def read_keys(
+    live: LiveLog, after: int, state: LiveState, between_batches: Callable[[], Awaitable[None]]
+) -> tuple[list[Message], int]:
     """Returns every key that was past that revision at one moment, in order, and the table's last revision then.
 
     A key that is written meanwhile moves to the end, and the nearest replica may be behind. So only the leader
-    can say that nothing is left.
+    can say that nothing is left. A whole table may take minutes, so one failed call does not waste all before it.
     """
+
+    async def patiently(call: Callable[..., Awaitable[T]], *arguments: int) -> T:
+        for _ in range(_TRIES - 1 if latest else 0):
+            with suppress(StoreAway):
+                return await call(*arguments)
+            await rest(TIMEOUT_S)
+        return await call(*arguments)
+
     latest: dict[str, Message] = {}
     through, end = after, state.last
     while True:
-        messages, pending = await live.read(through)
+        messages, pending = await patiently(live.read, through)
         if not messages:
             if not (found := await live.from_leader(through + 1, or_later=True)):
                 break
@@ -21,5 +43,7 @@ async def read_keys(live: LiveLog, after: int, state: LiveState) -> tuple[list[M
         through = messages[-1].seq
         if not pending and through >= end:
             break
-        end = (await live.state()).last
+        with suppress(OSError):  # The flush reports it.
+            await between_batches()
+        end = (await patiently(live.state)).last
     return sorted(latest.values(), key=lambda message: message.seq), max(through, state.last)
