@@ -9,6 +9,7 @@ import pytest
 
 from lanternfall.client import ResumingTransport
 from lanternfall.client.requests import Ask
+from lanternfall.client.sdk_call import SdkCall
 from lanternfall.client.turns import MAX_RESUMES_IN_FLIGHT, Turns, take_turn_blocking
 
 URL = "http://scheduler.test"
@@ -42,6 +43,38 @@ def test_the_sdk_is_not_left_to_sleep_through_the_deadline(header, may_retry):
 def test_its_choice_of_a_geography_is_refused_before_anything_is_sent():
     with client_of(pytest.fail) as client, pytest.raises(openai.BadRequestError, match="inference_geo"):
         client.with_options(data_residency="eu").completions.create(**ASK)
+
+
+@pytest.mark.parametrize("then", ["time passes", "another call", "the client is closed"])
+@pytest.mark.parametrize("retries", [0, 1])
+def test_a_call_that_has_timed_out_is_stopped_once_the_sdk_no_longer_retries_it(then, retries, monkeypatch):
+    def answer(request):
+        if request.method == "DELETE":
+            stopped.set()
+        if request.method != "POST":
+            return httpx2.Response(200)
+        posts.append(stopped.is_set())
+        headers = {"content-type": "text/event-stream", "x-resume-from": "id"}
+        return httpx2.Response(200, headers=headers, content=b": keep-alive\n\n")
+
+    def time_out(*_, **__):
+        raise httpx2.ReadTimeout("the SDK's timeout has passed")
+
+    stopped, posts, timers = threading.Event(), [], []
+    monkeypatch.setattr(SdkCall, "move_on", time_out)
+    monkeypatch.setattr(ResumingTransport, "_call_later", lambda _, seconds, act: timers.append(act))
+    with client_of(answer) as client:
+        with pytest.raises(openai.APITimeoutError):
+            client.with_options(max_retries=retries).completions.create(**ASK)
+        assert posts == [False] * (1 + retries)
+        assert not any(act().result() for act in timers[:-1]) and not stopped.is_set()
+        if then == "time passes":
+            timers[-1]()
+        elif then == "another call":
+            client.get("/models", cast_to=httpx2.Response)
+        else:
+            client.close()
+        assert stopped.wait(60)
 
 
 def test_a_resume_with_no_deadline_can_wait_for_its_turn():

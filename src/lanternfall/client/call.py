@@ -34,7 +34,7 @@ from lanternfall.client.endpoints import (
 from lanternfall.client.events import DRAINING_CODE, EventSieve, has_events, hint_in
 from lanternfall.client.geos import MISDIRECTED, callers_in
 from lanternfall.client.probes import note_answer
-from lanternfall.client.requests import Ask, Headers, seconds_in
+from lanternfall.client.requests import Ask, Headers, asks_to_resume, seconds_in
 from lanternfall.client.silence import Pulse, Unanswered, after_silences_s, crowded_out_s
 from lanternfall.client.state import ClientState, Tries
 from lanternfall.client.turns import Turn, end_turn, turn_wait_s
@@ -80,6 +80,7 @@ class Call:
         self._patient_until_s = monotonic() + self._callers_wait_s
         self._failures = self._timeouts_seen = self._redirects = self._mute_connections = self._silences = 0
         self._short_tries = 0
+        self._last_tried: Endpoint | None = None
         self._failing_since_s = self._began_s = client.quiet_s
         self._upload_s = 0.0  # How long the kernel last took to accept a whole body.
         # Of the current try.
@@ -204,6 +205,7 @@ class Call:
         """Returns the headers that replace or join the caller's, and the body. Sets `limits_s`."""
         ask, tries, limit_s = self.ask, self.tries, max(self.wait_s, 0.001)
         self.sieve.begin_connection(self.sieve.event_id)
+        self._last_tried = endpoint
         backoff_s = self._endpoints.backoff_s(now_s := monotonic())
         wait_s = self._timeouts.first_byte_s(
             0 if self._short_tries else self._timeouts_seen, self.left_s, backoff_s
@@ -442,9 +444,12 @@ class Call:
 
     def farewell(self) -> tuple[Endpoint, dict[bytes, bytes]] | None:
         """Where to say that its caller has left for good, and with what headers. Else its reply would be kept."""
-        ask, endpoint = self.ask, self.endpoint or self._endpoints.choose(self._geos_to_call)
-        may_resume = ask.headers.keys() & {b"x-resumable", b"x-resumable-whole", b"last-event-id"}
-        if may_resume or self.sieve.is_over or not (endpoint and self.sieve.event_id):
+        ask, geos = self.ask, self._geos_to_call
+        if self.sieve.is_over or not self.sieve.event_id or asks_to_resume(ask.headers):
+            return None
+        # Its caller's timeout ejects a scheduler that may be sound, and may be the only one.
+        endpoint = self.endpoint or self._endpoints.choose(geos) or self._last_tried
+        if not (endpoint and endpoint.takes(geos)):
             return None
         headers = {name: value for name, value in ask.headers.items() if not name.startswith(_OF_THE_BODY)}
         return endpoint, headers | {b"last-event-id": self.sieve.event_id}

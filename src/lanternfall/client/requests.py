@@ -62,6 +62,12 @@ class Ask(NamedTuple):
         return self.makes_reply and not (self.is_streamed or self.is_batch or self.resumes_by_itself)
 
 
+def asks_to_resume(headers: Headers) -> bool:
+    """Whether the caller resumes by itself."""
+    names = b"x-resumable", b"x-resumable-whole", b"last-event-id"
+    return any(headers.get(name, b"0").strip() != b"0" for name in names)
+
+
 def options_of(headers: Headers, body: bytes) -> dict[str, object]:
     with suppress(ValueError, OSError, EOFError, zlib.error):  # A scheduler will say what is wrong with it.
         is_gzipped = headers.get(b"content-encoding", b"").lower() == b"gzip"

@@ -58,6 +58,11 @@ class _SdkTries(Tries):
 _tries: ContextVar[_SdkTries] = ContextVar("tries")
 
 
+def last_tries() -> Tries | None:
+    """Those of the last call in this thread or task."""
+    return _tries.get(None)
+
+
 def _tries_of(request: httpx2.Request) -> _SdkTries:
     """The count alone proves nothing, since a gateway may pass on its own caller's."""
     tries, count = _tries.get(None), request.headers.get("x-stainless-retry-count")
@@ -83,7 +88,7 @@ class SdkCall(Call):
         self._request, path = request, request.url.raw_path
         roots = [root for root in map(root_of, client.endpoints.all) if path.startswith(root + b"/")]
         self._path = path.removeprefix(max(roots, key=len, default=b""))
-        self._has_slot = self._is_overdue = False
+        self.has_failed = self._has_slot = self._is_overdue = False
 
     @property
     def _is_ended(self) -> bool:

@@ -11,11 +11,13 @@ import socket
 import threading
 from abc import abstractmethod
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
-from contextlib import aclosing, closing, suppress
+from concurrent import futures
+from contextlib import aclosing, closing, contextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from time import monotonic, sleep
 from typing import TYPE_CHECKING, Any
+from weakref import WeakValueDictionary
 
 import httpx2
 
@@ -34,7 +36,7 @@ from lanternfall.client.events import error_event
 from lanternfall.client.names import SlowNames, connect_by_the_deadline, looking_up_first
 from lanternfall.client.probes import probe_request
 from lanternfall.client.requests import STOP_PATH
-from lanternfall.client.sdk_call import PIECE_BYTES, SdkCall
+from lanternfall.client.sdk_call import PIECE_BYTES, SdkCall, last_tries
 from lanternfall.client.state import ClientState
 from lanternfall.client.wire import Wire, tapped, tapped_async, unwatched, watching
 
@@ -47,6 +49,7 @@ _Read = Callable[[], Awaitable[bytes]]  # Gives a response's next bytes, or none
 _LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
 _REQUESTS_PER_POOL = 16
 _SECOND_LOOK_S = 0.02
+_RETRY_SLACK_S, _FAREWELLS_S = 0.5, 2.0
 _TICKING_S = 30.0  # After the last request or probe was sent.
 
 
@@ -54,11 +57,16 @@ class _Transport(Driver[Any]):
     def __init__(self, urls: Urls, timeouts: ClientTimeouts | None) -> None:
         super().__init__(ClientState(Endpoints.of(urls, random.Random()), timeouts or ClientTimeouts()))
         self.moves = threading.Semaphore(MAX_MOVES_IN_FLIGHT)
+        # The latest try of each call that has had no farewell, by the identity of its `tries`.
+        self._calls = WeakValueDictionary[int, SdkCall]()
 
     async def _handle(self, request: httpx2.Request) -> httpx2.Response:
         self.probe_the_ejected()
-        call = SdkCall(request, self.client)
-        with call.forbidding_a_late_retry():
+        earlier, call = last_tries(), SdkCall(request, self.client)
+        self._calls[id(call.tries)] = call
+        if (given_up := self._calls.get(id(earlier))) and given_up.has_failed:  # The SDK did not retry it.
+            await self.say_farewell(given_up)
+        with call.forbidding_a_late_retry(), self.noting_failure(call):
             response = await self.answer(call)
             if not call.begun:
                 return response
@@ -69,6 +77,26 @@ class _Transport(Driver[Any]):
                 return call.whole_of(await _read_all(events.next))
             finally:
                 await events.aclose()
+
+    @contextmanager
+    def noting_failure(self, call: SdkCall) -> Iterator[None]:
+        """The SDK may try again, which resumes the reply. So its farewell waits until that would have begun."""
+        try:
+            yield
+        except httpx2.TransportError:
+            if call.begun and not call.has_failed:
+                call.has_failed = True
+                self._call_later(
+                    call.tries.backoff_s + _RETRY_SLACK_S, lambda: self._start(self.say_farewell(call))
+                )
+            raise
+
+    def _say_all_farewells(self) -> list[Any]:
+        calls = [call for each in self._calls.valuerefs() if (call := each()) and call.farewell()]
+        return [self._start(self.say_farewell(call)) for call in calls]
+
+    @abstractmethod
+    def _call_later(self, seconds: float, callback: Callable[[], object]) -> None: ...
 
     async def answer(self, call: SdkCall) -> httpx2.Response:
         return await self.reach(call, partial(self._try, call)) or call.no_answer()
@@ -84,9 +112,10 @@ class _Transport(Driver[Any]):
         await self.close_response(response)
         return None
 
-    async def say_farewell(self, call: SdkCall) -> None:
+    async def say_farewell(self, call: SdkCall) -> bool:
         """It waits for the answer, since the next call may need this one's place under `max_streams`."""
-        if farewell := call.farewell():
+        if farewell := self._calls.get(id(call.tries)) is call and call.farewell():
+            self._calls.pop(id(call.tries), None)
             endpoint, headers = farewell
             request = probe_request(endpoint, STOP_PATH)
             request.method = "DELETE"
@@ -94,6 +123,7 @@ class _Transport(Driver[Any]):
             request.headers["connection"] = "close"  # Its client may have been closed already.
             with suppress(Exception):
                 await self._fetch_to_the_end(endpoint, request)
+        return bool(farewell)
 
     async def _fetch_to_the_end(self, endpoint: Endpoint, request: httpx2.Request) -> None:
         await self._fetch(endpoint, request)
@@ -125,7 +155,13 @@ class ResumingTransport(_Transport, BlockingDriver, httpx2.BaseTransport):
 
     def close(self) -> None:
         self.client.is_closed = True
+        futures.wait(self._say_all_farewells(), _FAREWELLS_S)
         self._inner.close()
+
+    def _call_later(self, seconds: float, callback: Callable[[], object]) -> None:
+        timer = threading.Timer(seconds, callback)
+        timer.daemon = True
+        timer.start()
 
     async def _send(self, call: SdkCall, request: httpx2.Request) -> httpx2.Response:
         tapped(request)
@@ -186,7 +222,7 @@ class AsyncResumingTransport(_Transport, AsyncioDriver, httpx2.AsyncBaseTranspor
 
     async def aclose(self) -> None:
         self.client.is_closed = True
-        await asyncio.gather(*self._farewells)
+        await asyncio.gather(*self._say_all_farewells(), *self._farewells)
         self._ticking_until_s = 0.0
         for probe in self._probes.values():
             probe.cancel()
@@ -211,12 +247,15 @@ class AsyncResumingTransport(_Transport, AsyncioDriver, httpx2.AsyncBaseTranspor
 
         async def fetch() -> None:
             with suppress(Exception):
-                await asyncio.wait_for(self._fetch(endpoint, request), 2 * endpoint.probe_timeout_s)
+                await asyncio.wait_for(self._fetch(endpoint, request), _FAREWELLS_S)
 
         self._farewells.add(task := asyncio.create_task(fetch(), context=unwatched()))
         task.add_done_callback(self._farewells.discard)
         if not ((caller := asyncio.current_task()) and caller.cancelling()):
             await asyncio.shield(task)
+
+    def _call_later(self, seconds: float, callback: Callable[[], object]) -> None:
+        asyncio.get_running_loop().call_later(seconds, callback)
 
     async def _exchange(self, request: httpx2.Request) -> httpx2.Response:
         """An event loop that wakes late runs its timeouts before it has read what came meanwhile."""
@@ -368,7 +407,7 @@ class _Events(httpx2.SyncByteStream, httpx2.AsyncByteStream):
 
     async def aclose(self) -> None:
         """The application may close the stream from another thread. Its reader then raises."""
-        is_left = not (self._call.is_closed or self._has_ended)
+        is_left = not (self._call.is_closed or self._has_ended or self._call.has_failed)
         self._call.is_closed = True
         try:
             await self._transport.close_response(self._response)
@@ -377,11 +416,8 @@ class _Events(httpx2.SyncByteStream, httpx2.AsyncByteStream):
                 await self._transport.say_farewell(self._call)
 
     async def next(self) -> bytes:
-        try:
+        with self._transport.noting_failure(self._call):
             return await self._next()
-        except httpx2.TransportError:  # The SDK may try again, and that resumes the reply.
-            self._has_ended = not self._transport.client.is_closed
-            raise
 
     async def _next(self) -> bytes:
         transport, call = self._transport, self._call

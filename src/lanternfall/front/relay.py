@@ -24,7 +24,7 @@ from lanternfall.api.reply.writer import KEEP_ALIVE
 from lanternfall.client.call import Call
 from lanternfall.client.endpoints import ASK_FOR_HEARTBEATS, Endpoint
 from lanternfall.client.events import SPOILED, has_events, whole_in
-from lanternfall.client.requests import STOP_PATH, Ask
+from lanternfall.client.requests import STOP_PATH, Ask, asks_to_resume
 from lanternfall.client.silence import MAX_CROWDED_OUT_S, crowded_out_s
 from lanternfall.client.state import Tries
 from lanternfall.front.events import PlainEvents
@@ -49,8 +49,6 @@ _OWN_HEADERS = _HOP_HEADERS | {
 _OWN_OR_RESUME_HEADERS = _OWN_HEADERS.union(
     [b"x-resume-from", b"x-heartbeat-ms", b"x-patience-ms", b"x-move-to", b"x-lanternfall-instance"]
 )
-# A client that sends one of these resumes by itself.
-_FOR_RESUMING = (b"x-resumable", b"x-resumable-whole", b"last-event-id")
 KEEP_ALIVE_S = 0.45  # Longer than any scheduler's heartbeat, and under half of the promised second.
 
 
@@ -63,7 +61,7 @@ def ask_of(http: HttpRequest) -> Ask:
         ask = Ask.for_reply(http.headers, body, fields)
     except ApiError:
         return Ask(http.headers, body)
-    if any(http.headers.get(name, b"0").strip() != b"0" for name in _FOR_RESUMING):
+    if asks_to_resume(http.headers):
         return ask._replace(is_streamed=False, resumes_by_itself=True)
     return ask
 

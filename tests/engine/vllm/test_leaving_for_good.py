@@ -52,10 +52,19 @@ async def test_a_task_that_is_cancelled(site, is_streamed):
             await calling
 
 
-async def test_a_stock_client_that_hangs_up_on_the_front(site):
+async def test_a_stream_whose_client_is_closed(site):
+    with connect([site.url], "ada", PATIENT) as client:
+        stream = await asyncio.to_thread(client.completions.create, **BODY, stream=True)
+        await has_begun(site)
+        await asyncio.to_thread(client.close)
+    await eventually(lambda: not site.core.open_streams and stream)
+
+
+@pytest.mark.parametrize("more", [{}, {"X-Resumable": "0"}])
+async def test_a_stock_client_that_hangs_up_on_the_front(site, more):
     front = Front(Schedulers([[site.url]], httpx2.create_ssl_context(), PATIENT))
     url, headers = await front.start("127.0.0.1", 0) + "/v1/completions", {"Authorization": "Bearer ada"}
-    async with site.http.stream("POST", url, json=BODY | {"stream": True}, headers=headers):
+    async with site.http.stream("POST", url, json=BODY | {"stream": True}, headers=headers | more):
         await has_begun(site)
     await eventually(lambda: not front._relays)
     await front.drain(lambda: 0)

@@ -30,7 +30,7 @@ def may_mismatch(client: Client) -> bool:
     """Whether its reply had to be made again, by an engine that does not repeat itself."""
     if client.world.repeats:
         return False
-    if client.lied_at is not None or client.has_stopped_it or client.id in client.world.witness.unkept:
+    if client.lied_at is not None or client.id in client.world.witness.unkept:
         return True
     if was_overtaken(client) and _was_touched(client):
         return True
@@ -41,7 +41,8 @@ def may_mismatch(client: Client) -> bool:
     if is_restored and not is_checked(client.connections[-1]):
         return False
     needs_its_attempt = bool(client.body.keys() & {"seed", "temperature", "logprobs", "tools"})
-    return _lost_an_attempt(client) or (needs_its_attempt and client.longest_absence_s > _RUNS_ON_S)
+    has_let_it_end = client.longest_absence_s > _RUNS_ON_S or client.has_stopped_it
+    return _lost_an_attempt(client) or (needs_its_attempt and has_let_it_end)
 
 
 def was_overtaken(client: Client) -> bool:
