@@ -28,4 +28,6 @@ The campaign's check had also stopped asking that the rows have the longest try.
 
 **Cost.** While a trio is silent, each keyed completion takes about 110 more bytes of the table, in a ring of 131,072 for each partition. That is 24 s of 22,000 requests/s, or three hours of 50. A try that comes later than that leaves the bill under the other try's id. Each correction is kept for good, so it takes at least 1,000 tokens of credit.
 
+**What is left.** A settler of 0.4.0 drops the carriers from its checkpoint. So a try that outdoes one from before a rollback is billed beside it, as that release would do. A test of that is expected to fail.
+
 **Tests.** `test_a_call_ends_with_the_bill_of_its_best_try_in_whatever_order_they_are_heard_of` in `tests/records/test_bills.py`. The campaign adds the corrections, and requires one bill, for the right try.

@@ -303,6 +303,17 @@ async def test_many_corrections_take_few_keys(rig):
     assert len(await rig.table.keys_under("corrections.")) <= 32
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its checkpoints drop the carriers.")
+async def test_a_bill_can_be_moved_after_a_rollback_and_another_upgrade(rig):
+    await rig.ship(unfinished("cancelled", "client_disconnected", 1, call=CALL))
+    await billed(rig)
+    checkpoint, _ = await read_checkpoint(rig.table, 0)
+    await rig.table.put("checkpoint.0", zlib.compress(pack(replace(checkpoint, carriers=b""))))
+    await rig.ship(ended(NEXT, call=CALL))
+    await billed(rig)
+    assert await corrected_bills(rig) == {NEXT.id: 10}
+
+
 async def test_only_the_latest_bills_can_be_moved(rig, monkeypatch):
     monkeypatch.setattr(carriers, "IN_A_CHUNK", 2)
     monkeypatch.setattr("lanternfall.records.saving.MAX_CHUNKS", 2)
