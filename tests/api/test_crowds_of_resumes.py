@@ -6,7 +6,7 @@ Nothing here depends on timing: a resume is answered only when its test says so.
 import asyncio
 import time
 from collections import Counter
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
 from random import Random
 
 import httpx2
@@ -24,12 +24,15 @@ EVENTS = {"Content-Type": "text/event-stream", "X-Resume-From": "id"}
 ONE_REGION = {"here": ["http://lost"], "beside it": ["http://near"]}
 
 
-@pytest.fixture(autouse=True)
-def client_in_virtual_time(monkeypatch):
+@contextmanager
+def client_in_virtual_time():
     """Its modules have bound the real clock, by which a slow machine would cut its searches short."""
-    set_clients_clock(monkeypatch, lambda: time.monotonic())
-    for module in "endpoints", "geos", "probes":
-        monkeypatch.setattr(f"lanternfall.client.{module}.monotonic", lambda: time.monotonic())
+    now_s = asyncio.get_running_loop().time
+    with pytest.MonkeyPatch.context() as patch:
+        set_clients_clock(patch, now_s)
+        for module in "endpoints", "geos", "probes":
+            patch.setattr(f"lanternfall.client.{module}.monotonic", now_s)
+        yield
 
 
 class Schedulers(httpx2.AsyncBaseTransport):
@@ -67,9 +70,10 @@ class Schedulers(httpx2.AsyncBaseTransport):
 @asynccontextmanager
 async def streaming(urls, deadlines_s, **fields):
     """Opens a stream at `lost` for each name."""
-    schedulers = Schedulers()
-    transport = AsyncResumingTransport(urls, PATIENT, schedulers)
-    async with httpx2.AsyncClient(transport=transport, timeout=None) as http:
+    async with AsyncExitStack() as stack:
+        stack.enter_context(client_in_virtual_time())
+        transport = AsyncResumingTransport(urls, PATIENT, schedulers := Schedulers())
+        http = await stack.enter_async_context(httpx2.AsyncClient(transport=transport, timeout=None))
         calls = [
             asyncio.create_task(
                 http.post(
