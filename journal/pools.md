@@ -107,6 +107,14 @@ We kept the rule because the loss that it prevents is far deeper. Where the othe
 
 - **The first form took 42% of the fleet that was rented.** That pays the sizer to rent idle pods elsewhere: beside a region with a large minimum, at low prices, it rented 25 and doubled the bill. A test now has that case.
 - **Two regions are left alone,** since one must hold half, and losing most of that is more than the reserve. That is a known issue. The rule is also off with `surge_share = 0`, which leaves no reserve to fit.
+- **The rule was tried on two regions,** on seven fluid fleets in which one region's spot costs 30 to 80% of its list price, and loses 50 to 70% of its pods. No form was adopted, since the only one that holds costs up to a third more on every day.
+
+  | A region's spot counts as dearer beyond | The three worst of the seven minutes | Dollars, over those with no rule |
+  |---|---|---|
+  | No rule | 66, 85 and 91% | |
+  | Its own need, or half of the fleet's | 92, 94 and 98% | 0 to 25% more |
+  | 42% of the fleet's need | 98, 100 and 100% | 0 to 36% more |
+
 - The campaign with pools reaches the rule, on 4 of its first 24 seeds.
 
 ## Two kinds against one

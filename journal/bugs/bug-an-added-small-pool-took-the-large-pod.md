@@ -8,10 +8,10 @@
 
 **Cause.** A scheduler read its pods' sizes only as it started, so it saw no need for memory.
 
-**Fix.** It reads them at each publication.
+**Fix.** The controller's prices name the memory of its smallest pool. A scheduler that knows of none so small reports all its requests, earlier ones too, as needing the smallest that it does know.
 
 **Test.** `tests/controller/test_lost_needs.py`.
 
-**Cost.** None.
+**Cost.** The new pool takes over no work until the schedulers have restarted.
 
-**What is left.** Prompts from before the publication are not counted as a need, since every pod could hold them then.
+**What failed.** Reading the sizes again at each publication passed the test in virtual time, and changed nothing on real processes, where pools are not a live setting.

@@ -12,6 +12,6 @@
 
 **Test.** `tests/controller/test_large_pods.py`.
 
-**Cost.** Large pods run with the same slack as a small fleet of their own would.
+**Cost.** Large pods run with the same slack as a small fleet of their own would. After a first large pod has booted, the refusals from before can rent a second one for a slot or two.
 
 **What failed.** Summing the streams' memory, and growing when the pods were half full, stopped at two pods. Two servers refused most prompts at 35% full, since one of them only prefills.

@@ -1,5 +1,6 @@
 """Changes across which the controller and the schedulers must go on agreeing on what is needed."""
 
+import dataclasses
 from itertools import permutations
 
 import pytest
@@ -54,6 +55,22 @@ def test_a_long_prompt_is_a_need_once_a_smaller_pool_has_been_added(is_added):
     for name in ("us-scheduler-0", "controller-0"):
         stage.cluster.hosts[name].node.reconfigure(fleet_of(LARGE, SMALL))
     ask_for_a_large_pod(stage)
+    assert knows_of_a_need_for_memory(stage)
+
+
+@pytest.mark.parametrize("asks_first", [False, True])
+def test_so_it_is_if_only_the_controller_knows_of_that_pool(asks_first):
+    """A running scheduler takes up no new pool."""
+    stage = Stage(fleet_of(LARGE), Cores(), 0)
+    if asks_first:
+        ask_for_a_large_pod(stage)
+    stage.cluster.kill("controller-0")
+    stage.cluster.config = dataclasses.replace(stage.cluster.config, fleet=fleet_of(LARGE, SMALL))
+    stage.cluster.add("controller-0", "controller", "us", controller_for("fixed"))
+    stage.run_for(15)
+    if not asks_first:
+        assert not knows_of_a_need_for_memory(stage)
+        ask_for_a_large_pod(stage)
     assert knows_of_a_need_for_memory(stage)
 
 

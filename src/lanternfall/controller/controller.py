@@ -33,7 +33,7 @@ from lanternfall.controller.reconciler import Reconciler
 from lanternfall.controller.sharing import Weights
 from lanternfall.controller.telemetry import Silence, Telemetry
 from lanternfall.protocol.lease import Lease
-from lanternfall.protocol.needs import may_run
+from lanternfall.protocol.needs import least_blocks, may_run
 from lanternfall.protocol.node import ClusterConfig, Member, Node, NodeIO, StoreEntry
 from lanternfall.protocol.sizing import (
     Demand,
@@ -487,6 +487,7 @@ class Controller(Node):
         prices = replace(
             leader.state.prices, term=leader.state.term, deals=deals, changing_in=leader.changing_in()
         )
+        prices = replace(prices, least_blocks=least_blocks(self.config.fleet))
         for region, unheard in leader.unheard().items():
             self.io.broadcast(self.names_of("scheduler", region), replace(prices, unheard=unheard))
 

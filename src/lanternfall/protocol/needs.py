@@ -30,6 +30,12 @@ def can_serve(fleet: Fleet, need: Need, model: str, region: str, pod: str = "") 
     )
 
 
+def least_blocks(fleet: Fleet) -> int:
+    """The memory of the smallest pod that any pool could rent."""
+    pools = [pool for region in fleet.regions for pool in region.pool_named.values()]
+    return min([memory_blocks(fleet.profiles[pool.profile]) for pool in pools], default=0)
+
+
 def may_run(fleet: Fleet, model: str, region: str) -> bool:
     """Whether a pod of any role may have that model there. An empty name is the default model's."""
     name = model or fleet.default_model.name

@@ -167,6 +167,9 @@ class Prices(Message, tag="Prices"):
     changing_in: tuple[
         str, ...
     ] = ()  # The regions in which it can be given one, though no pod there is heard.
+    least_blocks: Amount = (
+        0  # Of the smallest pool that the controller knows. It may have restarted for that one.
+    )
 
 
 class Drain(Message, tag="Drain"):

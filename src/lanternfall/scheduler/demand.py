@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 from math import inf
 
-from lanternfall.protocol.needs import WANTED_S, Need
+from lanternfall.protocol.needs import WANTED_S, Need, least_blocks
 from lanternfall.protocol.sizing import (
     FRESH_S,
     AskRoster,
@@ -47,6 +47,7 @@ class DemandReporter:
         self._digest = UsageDigest(shared.node.config.fleet)
         self.needed_s: dict[Need, float] = {}  # When each was last reported. `drain` and `roll` ask for them.
         self._missed_notices_s: dict[str, float] = {}  # By pod: when it last said that it cannot read them.
+        self._least_blocks = least_blocks(shared.node.config.fleet)
         self._prices_term = 0
         self._asked_about: tuple[str, ...] = ()  # Pods that the controller does not hear from.
 
@@ -58,10 +59,18 @@ class DemandReporter:
             for name in self._fleet_state.regions.keys() & prices.changing_in:
                 self._fleet_state.regions[name].expects_pod_until_s = self._io.now_s() + _PROMISE_S
             for model, pool in self._pools.items():
+                if 0 < prices.least_blocks < self._least_blocks and (blocks := pool.allow_for_smaller_pods()):
+                    self._need_at_least(model, blocks)
                 if model not in self._node.config.fleet.model_named:
                     pool.unserved.promised_until_s = self._io.now_s()
                 elif prices.deals:
                     pool.unserved.promised_until_s = self._io.now_s() + _PROMISE_S
+
+    def _need_at_least(self, model: str, blocks: int) -> None:
+        """Earlier requests' lengths were not noted, since every pod could hold them."""
+        places = {need.regions for need in self.needed_s if need.model == model}
+        for regions in sorted(places | {()}) if self._pools[model].offered else ():
+            self.needed_s[Need(model, regions, blocks)] = self._io.now_s()
 
     def on_usage(self, sender: str, usage: Usage) -> None:
         if pod := self._fleet_state.pods.get(sender):

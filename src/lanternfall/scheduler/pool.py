@@ -107,6 +107,7 @@ class Pool:
         self.shedder = LoadShedder(state, shared.counters, node.io.rng, tenants)
         self.waiting_room = self.waiting_room_kind(self, shared, place)
         self.flex = FlexQueue(node, state, shared.sequencer, self.fair_share, place, self.waiting_room.admit)
+        self._has_unknown_size = False
         self._read_profiles()
         self._fleet_state = shared.fleet_state
         self._had_pods_s: dict[str, float] = {}  # By region, once it is known whether it runs this model.
@@ -127,12 +128,24 @@ class Pool:
         self.least_memory_blocks = min(smaller, default=0)
         self.largest_memory_blocks = max(self.memory_blocks.values(), default=0)
         self._sizes = sorted({size for each in blocks.values() for size in each})
+        self._sizes[:0] = [0] * (self._has_unknown_size and bool(self._sizes))
         self.has_sizes = len(self._sizes) > 1  # Whether its pods differ in memory.
         names = {pool.profile for region in fleet.regions for pool in region.pool_named.values()}
         self.profiles = list(
             dict.fromkeys([fleet.profiles[name] for name in sorted(names)])
         )  # Of decode pods.
         self.has_kinds = len(self.profiles) > 1
+
+    def allow_for_smaller_pods(self) -> int:
+        """A pool was added since this process started, so no request is known to fit its pods.
+
+        Returns the memory that requests now need at least, or 0 if that is no news.
+        """
+        if self._has_unknown_size or not self._sizes:
+            return 0
+        self._has_unknown_size = True
+        self._read_profiles()
+        return self._sizes[1]
 
     def need_of(self, stream: Stream, made_tokens: int = 0) -> Need:
         """Its memory is that of the smallest kind of pod that could hold it, or 0 if any could."""
