@@ -14,7 +14,7 @@ The controller of 0.4.0 fails 19 of the first 60 seeds: 11 as `unordered`, 4 as 
 
 What it does not check:
 
-- Where no fleet serves everybody, it checks only bans, quotas and prompt orders, and not who waits.
+- Where no fleet serves everybody, three seeds in ten wait to see that each kind of request has its turn, if one step could give it one. Whether a floor or a live request should have the last pod is not judged. A check that the floor should failed about one seed in a hundred. It was dropped, since a busy model rightly keeps its only pod, but tracing those seeds found [machines that were started again and again](bugs/bug-needs-traded-one-place-for-ever.md).
 - A prompt that waits to be rendered is a stand-in, which joins the scheduler's real queue. No API server runs. A prompt's length is unknown until some pod has rendered it, so a need for memory may then cost a second boot.
 - A machine that dies before it joins counts as booting for 60 s, since nothing can tell it from a slow boot.
 - It has no partitions, no prefill pods and one controller. It does not judge cost.
@@ -61,8 +61,7 @@ Those days have no bound tenant and one size of memory, so a need seldom binds. 
 
 ## What is left
 
-- Seed 455: a model that only bound requests ask for is also owed a pod anywhere. In a full fleet that useless pod can hold the one place to which another model could move, to free a pod inside.
-- A need for large pods has no work of its own, beyond its first pod and its stalled streams. New long prompts that find every large pod full rent no more of them.
-- Two models that need the only large pod take no turns on it.
+- A need starves if its turn would take two steps, one of which costs its own model its only pod, as on seed 609.
+- Turns inside a geography go by the time waited, and not by deadline. Beginning a turn only while a request waits changed nothing on eight seeds without faults, which served 72 of 91 patient requests either way.
 - A pod that a need relies on stays in a dear pool until the dealer happens to give its model another.
 - The planner compares memory in `routing/constraints.py`, by the same figures but not through `can_serve`, since it needs the limit of each urgency.

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet, Link, Region
+from lanternfall.config.models import Model
 from lanternfall.config.pools import Pool
 from lanternfall.controller import controller
 from lanternfall.runtime.cores import Cores, controller_for
@@ -15,6 +16,7 @@ from lanternfall_lab.fuzz.stage import Stage
 from lanternfall_lab.fuzz.traffic import Ask
 from tests.controller.test_bound_demand import bind
 from tests.controller.test_dealer import SERVERS, dealt
+from tests.known_issues import failing
 from tests.scheduler.rig import memory_of, text
 
 LARGE = Pool(name="large", market="spot", pods=1, max_pods=3)
@@ -120,3 +122,13 @@ def test_a_scheduler_knows_which_pods_cannot_read_their_notices_until_they_can()
     for pod.misses_notices, expected in ((True, [host.me.name]), (False, [])):
         stage.run_for(10)
         assert scheduler.demand.pods_that_miss_notices() == expected
+
+
+@pytest.mark.parametrize("names", ["ab", failing("a")])
+def test_a_model_can_be_waited_for_as_soon_as_it_is_published(names):
+    fleet = replace(fleet_of(LARGE), models=tuple(Model(name=name) for name in names))
+    stage = Stage(fleet, Cores(), 0)
+    stage.run_for(20)
+    [scheduler] = stage.schedulers()
+    scheduler.reconfigure(replace(fleet, models=(*fleet.models, Model(name="new"))))
+    assert scheduler.pools["new"].unserved.join("default", lambda: None, lambda: True)

@@ -9,6 +9,7 @@ from lanternfall.protocol import needs as rule
 from lanternfall_lab.fuzz.needs import run
 from lanternfall_lab.fuzz.needs.oracle import Machine, Place, Want, can_all_be_met
 from lanternfall_lab.fuzz.needs.run import run_needs_seed
+from tests.known_issues import known_issue
 
 LARGE, SMALL = Place("eu", "large", 9000, 1, 2), Place("eu", "small", 4000, 2, 2)
 LONG, OTHER = Want("chat", frozenset({"eu"}), 5000), Want("coder", frozenset({"eu"}))
@@ -23,6 +24,16 @@ def test_every_kind_of_request_gets_a_pod(seed):
 def test_requests_that_cannot_all_have_pods_get_their_turns(seed, monkeypatch):
     monkeypatch.setattr(run, "_PATIENT_SHARE", 1.0)
     assert run_needs_seed(seed).breaches == []
+
+
+@known_issue
+def test_so_does_one_whose_turn_takes_two_steps(monkeypatch):
+    """A floor must first move to the small pod that the request's own model has."""
+    monkeypatch.setattr(run, "_PATIENT_SHARE", 1.0)
+    monkeypatch.setattr(
+        run, "could_have_a_turn", lambda want, owed, *rest: can_all_be_met([*owed, want], *rest)
+    )
+    assert run_needs_seed(609).breaches == []
 
 
 def test_the_oracle_frees_a_large_pod_only_if_its_model_has_somewhere_else_to_go():
