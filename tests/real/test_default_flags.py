@@ -47,7 +47,7 @@ async def test_such_a_prefill_can_be_handed_off(tools, model, tmp_path):
             client.block_tokens = stats.block_tokens
             await client.prefill(prompt[: 4 * (BLOCK_TOKENS + 1)], b"salt")
             result = await client.prefill(prompt, b"salt", export=True)
-        assert (client.hides_hits, result.cached_tokens) == (False, BLOCK_TOKENS)
+        assert (client._has_hit_route, result.cached_tokens) == (True, BLOCK_TOKENS)
         body = {"prompt": array("I", prompt).tolist(), "max_tokens": 8, "temperature": 0}
         handoff = {"kv_transfer_params": json.loads(result.transfer_params)}
         own, fetched = [

@@ -6,7 +6,7 @@ from urllib.parse import parse_qs, urlsplit
 
 from lanternfall.config.errors import InputError
 
-HIDDEN_HITS = "Under load, cache hits are not credited, since the engine lacks --enable-prompt-tokens-details"
+HIDDEN_HITS = "Cache hits cost more calls, and some may be missed, since the engine lacks --enable-prompt-tokens-details"
 _OTHER_SETTINGS = (
     "backend",
     "rank",
