@@ -8,7 +8,7 @@
 
 **Cause.** vLLM's frontend picks a backend for each request, but its core keeps that of the first. Xgrammar passes over keywords that it lacks, and guidance allows only EOS once it has failed to compile. A strict tool's schema goes in a structural tag, whose keywords vLLM never checks.
 
-**Fix.** A pod already has each grammar compiled by a one-token request. If the schema has a keyword that xgrammar lacks, or that request ended at once, the pod then sends a probe that only guidance keeps to. A schema that the backend cannot enforce gets `400`, which names the backend and the keyword. A failure of that first request is no longer passed over.
+**Fix.** A pod already has each grammar compiled by a one-token request. If the schema has a keyword that xgrammar lacks, or that request ended at once, the pod then sends a probe that only guidance keeps to. A schema that the backend cannot enforce gets `400`, which names the keyword. vLLM gives some schemas with `patternProperties` to a third backend, outlines, which would then ignore even `minimum` for everybody. For those the probe goes first, so that a fresh engine takes guidance. A failure of that first request is no longer passed over.
 
 **What was rejected.** To settle every engine on xgrammar would give all engines of a model one answer, but would refuse schemas that a fresh engine enforces today. To check the reply comes too late for a stream, and would run tenants' patterns in the pod. A backend for each request, in the plugin, would leave stock engines as they were, and the two backends' masks can differ in width. To probe with a grammar that xgrammar cannot compile would put an exception in the engine's log each time.
 
@@ -16,4 +16,4 @@
 
 **Cost.** One more call of up to eight tokens, only for such a schema. Two engines of a model can have different backends, so one may refuse what the other serves.
 
-**What is left.** A tool that is not `strict` is not checked. Nor are keywords that vLLM itself leaves to xgrammar though it ignores them, such as `not`.
+**What is left.** A tool that is not `strict` is not checked. Nor are keywords that vLLM itself leaves to xgrammar though it ignores them, such as `not`. An engine on which its operator or another client has chosen outlines is refused only the schemas that xgrammar lacks too.

@@ -24,6 +24,12 @@ PLAIN = {"enum": ["yes", "no"]}
 SHORT_WORD = {"type": "string", "pattern": "^[a-z]+$", "maxLength": 5}
 NOT_FOR_GUIDANCE = {"oneOf": [{"enum": ["a", "b"]}, {"enum": ["c"]}], "not": {"const": "d"}}
 OBJECT, TEXT = {"type": "object"}, {"type": "string"}
+FROM_FIVE = {"type": "integer", "minimum": 5, "maximum": 7}  # Outlines would say any integer.
+FOR_OUTLINES = OBJECT | {
+    "properties": {"b": PLAIN},
+    "patternProperties": {"^a$": PLAIN},
+    "additionalProperties": False,
+}
 SCHEMAS = [
     *(PLAIN, SHORT_WORD, FOR_GUIDANCE, NOT_FOR_GUIDANCE, {"allOf": [TEXT]}, TEXT | {"maxLength": 5}),
     *(TEXT | {"format": "date"} | more for more in ({}, {"minLength": 12})),
@@ -63,9 +69,9 @@ def test_a_pod_and_vllm_agree_on_what_xgrammar_lacks(tools):
     [
         (FLAGS[:4], [PLAIN, NOT_FOR_GUIDANCE], [FOR_GUIDANCE, SHORT_WORD]),
         (FLAGS[:4], [FOR_GUIDANCE, SHORT_WORD, PLAIN], [NOT_FOR_GUIDANCE]),
-        ([], [FOR_GUIDANCE, SHORT_WORD, PLAIN], [NOT_FOR_GUIDANCE]),
+        ([], [FOR_OUTLINES, FROM_FIVE, FOR_GUIDANCE, SHORT_WORD, PLAIN], [NOT_FOR_GUIDANCE]),
     ],
-    ids=["xgrammar", "guidance", "guidance with no parsers"],
+    ids=["xgrammar", "guidance", "guidance for outlines, with no parsers"],
 )
 def test_each_reply_keeps_to_its_schema_or_is_refused(
     tools, model, tmp_path, start_cluster, parsers, served, refused

@@ -533,7 +533,8 @@ class FakeVllm:
         """Its first grammar fixes its backend. Only guidance has `allOf`, and it lacks `oneOf`."""
         if not (grammar := body.get("response_format") or body.get("structured_outputs")):
             return None
-        self.backend = self.backend or ("guidance" if "allOf" in repr(grammar) else "xgrammar")
+        fallback = "outlines" if "patternProperties" in repr(grammar) else "guidance"
+        self.backend = self.backend or (fallback if "allOf" in repr(grammar) else "xgrammar")
         if self.backend == "guidance" and ("oneOf" in repr(grammar) or body.get("stop")):
             return {"finish_reason": "stop", "stop_reason": next(iter(body.get("stop", ())), None)}
         return {"finish_reason": "length"}

@@ -11,6 +11,7 @@ from tests.engine.vllm.test_real_engine_paths import rig as rig
 
 PLAIN = {"type": "string"}
 FOR_GUIDANCE = {"allOf": [PLAIN, {"enum": ["yes", "no"]}]}
+FOR_OUTLINES = FOR_GUIDANCE | {"patternProperties": {"a": PLAIN}}
 FOR_XGRAMMAR = {"oneOf": [PLAIN, {"enum": ["yes", "no"]}]}
 
 
@@ -26,8 +27,9 @@ def tool(schema, name="a", **more):
 @pytest.mark.parametrize(
     ("schemas", "complaint"),
     [
-        ([PLAIN, FOR_XGRAMMAR, FOR_GUIDANCE], "xgrammar, which cannot enforce `allOf`"),
+        ([PLAIN, FOR_XGRAMMAR, FOR_GUIDANCE], "so it cannot enforce `allOf`"),
         ([FOR_GUIDANCE, PLAIN, FOR_GUIDANCE, FOR_XGRAMMAR], "guidance, which cannot enforce"),
+        ([FOR_OUTLINES, FOR_XGRAMMAR], "guidance, which cannot enforce"),
     ],
 )
 async def test_only_a_schema_that_the_engines_backend_lacks_is_refused(

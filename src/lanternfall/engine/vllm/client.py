@@ -266,7 +266,6 @@ class VllmClient(EngineClient):
         self._counted_hits.is_on = bool(has_counters)  # They have just counted a hit.
         has_one_rank = bool(has_counters) and stats.ranks == 1
         self._has_hit_route = has_one_rank and await self._hit_route_works(body)
-        self.hides_hits &= not self._has_hit_route
 
     async def _hit_route_works(self, cached: dict[str, Any]) -> bool:
         """It must find that request's prompt in the cache, and must not under another salt."""
@@ -382,14 +381,18 @@ class VllmClient(EngineClient):
         return may_have_grammar(passthrough) and (not needs_prompt or any(schemas.schemas_of(passthrough)))
 
     async def compile_grammar(self, passthrough: Passthrough) -> None:
+        async def has_guidance() -> bool:
+            stub = replace(passthrough, fields=msgspec.json.encode(schemas.GREETING))
+            return (await self._try_grammar(stub, schemas.AT_ONCE | schemas.PROBE))[1] == schemas.ONLY_ANSWER
+
         demands = schemas.schemas_of(passthrough)
+        if demands.would_take_outlines:
+            await has_guidance()
         at_once = schemas.AT_ONCE if demands.forbids_silence else {}
         ending, _ = await self._try_grammar(passthrough, at_once)
         was_silent = bool(at_once) and ending == "stop"
         if demands.gap or was_silent:
-            stub = replace(passthrough, fields=msgspec.json.encode(schemas.GREETING))
-            _, stop = await self._try_grammar(stub, schemas.AT_ONCE | schemas.PROBE)
-            demands.check(has_guidance=stop == schemas.ONLY_ANSWER, was_silent=was_silent)
+            demands.check(has_guidance=await has_guidance(), was_silent=was_silent)
 
     async def _try_grammar(self, passthrough: Passthrough, more: dict[str, Any]) -> tuple[str, StopReason]:
         """Returns how a greedy reply ends. A prompt of one token needs no turn."""

@@ -2,8 +2,8 @@
 
 By default vLLM's frontend accepts a schema if any grammar backend can enforce it. But its core has one backend,
 which is that of its first grammar. Xgrammar passes over the keywords that it lacks, and guidance ends the reply at
-once. No route names the backend, so a probe finds it out. That probe would itself be a first grammar, so it must
-follow the request's own.
+once. No route names the backend, so a probe finds it out. That probe would itself be a first grammar, so it
+follows the request's own, unless that would give the engine outlines, which passes over even `minimum`.
 """
 
 from collections.abc import Iterator
@@ -18,9 +18,10 @@ from lanternfall.protocol.sampling import Passthrough
 # With these, a chat's grammar applies from its first token, and nothing else can end it there.
 AT_ONCE: dict[str, Any] = {"include_reasoning": False, "stop": [], "stop_token_ids": []}
 GREETING = {"messages": [{"role": "user", "content": "Hello."}]}
-ONLY_ANSWER = "73519"  # Under xgrammar, the probe may say any JSON.
+# Under xgrammar the probe may say any JSON. Under outlines it says each branch in turn, and runs out of tokens.
+ONLY_ANSWER = "73519"
 PROBE = {
-    "structured_outputs": {"json": {"allOf": [{"type": "integer"}, {"const": int(ONLY_ANSWER)}]}},
+    "structured_outputs": {"json": {"allOf": [*[{"type": "string"}] * 8, {"const": ONLY_ANSWER}]}},
     "stop": [ONLY_ANSWER],  # A parser may hide the text, but not the `stop_reason`.
     "max_tokens": len(ONLY_ANSWER) + 3,
 }
@@ -38,16 +39,17 @@ class Schemas(NamedTuple):
 
     gap: Gap | None
     forbids_silence: str  # The field by which an empty reply would be wrong, if there is one.
+    would_take_outlines: bool
 
     def check(self, *, has_guidance: bool, was_silent: bool) -> None:
         if has_guidance and was_silent:
-            raise _refusal(self.forbids_silence, "guidance", "this schema")
+            raise _refusal(self.forbids_silence, "is guidance, which cannot enforce this schema")
         if self.gap and not has_guidance:
-            raise _refusal(self.gap.field, "xgrammar", self.gap.keywords)
+            raise _refusal(self.gap.field, f"is not guidance, so it cannot enforce {self.gap.keywords}")
 
 
-def _refusal(field: str, backend: str, what: str) -> EngineError:
-    message = f"The engine's grammar backend is {backend}, which cannot enforce {what}."
+def _refusal(field: str, problem: str) -> EngineError:
+    message = f"The engine's grammar backend {problem}."
     return EngineError("it cannot enforce a schema", EngineFailure(400, "engine_rejected", message, field))
 
 
@@ -69,7 +71,12 @@ def schemas_of(passthrough: Passthrough) -> Schemas:
         "response_format": _member(form, "type") == "json_schema",
         "structured_outputs": schema is not None,
     }
-    return Schemas(next((gap for gap in gaps if gap.keywords), None), next(filter(binding.get, binding), ""))
+    plain = list(_objects_in([_member(form, "json_schema"), schema]))
+    return Schemas(
+        next((gap for gap in gaps if gap.keywords), None),
+        next(filter(binding.get, binding), ""),
+        any("patternProperties" in each for each in plain) and any(map(_lacked_in, plain)),
+    )
 
 
 def _member(value: Any, name: str) -> Any:
