@@ -40,7 +40,7 @@ async def test_a_geography_under_any_unknown_key_is_refused_unless_it_asks_for_n
     for key, holding in GEOGRAPHIES.items():
         assert await refused_field(site, path, {key: holding("asia")}) == key
     for key, holding in GEOGRAPHIES.items():
-        for value in holding(None), holding("global"):
+        for value in map(holding, (None, False, "", [], {}, "global")):
             assert await refused_field(site, path, {key: value}) is None
     assert await refused_field(site, path, {"note": "inference_geo: asia"}) is None
 

@@ -25,11 +25,7 @@ SHORT_WORD = {"type": "string", "pattern": "^[a-z]+$", "maxLength": 5}
 NOT_FOR_GUIDANCE = {"oneOf": [{"enum": ["a", "b"]}, {"enum": ["c"]}], "not": {"const": "d"}}
 OBJECT, TEXT = {"type": "object"}, {"type": "string"}
 FROM_FIVE = {"type": "integer", "minimum": 5, "maximum": 7}  # Outlines would say any integer.
-FOR_OUTLINES = OBJECT | {
-    "properties": {"b": PLAIN},
-    "patternProperties": {"^a$": PLAIN},
-    "additionalProperties": False,
-}
+FOR_OUTLINES = OBJECT | {"properties": {"b": PLAIN}, "required": ["b"], "patternProperties": {"^a$": PLAIN}}
 SCHEMAS = [
     *(PLAIN, SHORT_WORD, FOR_GUIDANCE, NOT_FOR_GUIDANCE, {"allOf": [TEXT]}, TEXT | {"maxLength": 5}),
     *(TEXT | {"format": "date"} | more for more in ({}, {"minLength": 12})),
@@ -67,11 +63,12 @@ def test_a_pod_and_vllm_agree_on_what_xgrammar_lacks(tools):
 @pytest.mark.parametrize(
     ("parsers", "served", "refused"),
     [
-        (FLAGS[:4], [PLAIN, NOT_FOR_GUIDANCE], [FOR_GUIDANCE, SHORT_WORD]),
-        (FLAGS[:4], [FOR_GUIDANCE, SHORT_WORD, PLAIN], [NOT_FOR_GUIDANCE]),
+        ([], [PLAIN, NOT_FOR_GUIDANCE], [FOR_GUIDANCE, SHORT_WORD]),
+        (FLAGS[:4], [], [FOR_GUIDANCE, SHORT_WORD]),
+        (["--reasoning-parser=qwen3"], [FOR_GUIDANCE, SHORT_WORD, PLAIN], [NOT_FOR_GUIDANCE]),
         ([], [FOR_OUTLINES, FROM_FIVE, FOR_GUIDANCE, SHORT_WORD, PLAIN], [NOT_FOR_GUIDANCE]),
     ],
-    ids=["xgrammar", "guidance", "guidance for outlines, with no parsers"],
+    ids=["xgrammar", "xgrammar for tools", "guidance", "guidance for outlines"],
 )
 def test_each_reply_keeps_to_its_schema_or_is_refused(
     tools, model, tmp_path, start_cluster, parsers, served, refused
@@ -86,10 +83,17 @@ def test_each_reply_keeps_to_its_schema_or_is_refused(
         fleet = replace(wrapping(list(urls), CPU_ENGINE), tokenizer=str(folder / "tokenizer.json"))
         await_engines(cluster := start_cluster(fleet))
         for schema in served:
-            (choice,) = answer_to(formatted(schema))["choices"]
+            answer = answer_to(formatted(schema))
+            assert "error" not in answer, answer
+            (choice,) = answer["choices"]
             jsonschema.validate(json.loads(choice["message"]["content"]), schema)
         for schema in refused:
             assert "cannot enforce" in answer_to(formatted(schema))["error"]["message"]
-        if SHORT_WORD in refused:
+        if parsers == FLAGS[:4]:
+            forced = {
+                "tools": [tool(OBJECT | {"properties": {"a": PLAIN}}, strict=True)],
+                "tool_choice": "required",
+            }
+            assert "error" not in answer_to(forced)
             strict = tool(OBJECT | {"properties": {"word": SHORT_WORD}}, strict=True)
             assert answer_to({"tools": [strict], "tool_choice": "required"})["error"]["param"] == "tools"

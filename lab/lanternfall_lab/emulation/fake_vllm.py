@@ -531,7 +531,8 @@ class FakeVllm:
 
     def _ending_under_grammar(self, body: dict[str, Any]) -> dict[str, Any] | None:
         """Its first grammar fixes its backend. Only guidance has `allOf`, and it lacks `oneOf`."""
-        if not (grammar := body.get("response_format") or body.get("structured_outputs")):
+        is_forced = body.get("tool_choice") == "required"
+        if not (grammar := body.get("response_format") or body.get("structured_outputs") or is_forced):
             return None
         fallback = "outlines" if "patternProperties" in repr(grammar) else "guidance"
         self.backend = self.backend or (fallback if "allOf" in repr(grammar) else "xgrammar")

@@ -6,7 +6,9 @@ from urllib.parse import parse_qs, urlsplit
 
 from lanternfall.config.errors import InputError
 
-HIDDEN_HITS = "Cache hits cost more calls, and some may be missed, since the engine lacks --enable-prompt-tokens-details"
+HIDDEN_HITS = (
+    "Cache hits cost calls, and may be missed, since the engine lacks --enable-prompt-tokens-details"
+)
 _OTHER_SETTINGS = (
     "backend",
     "rank",

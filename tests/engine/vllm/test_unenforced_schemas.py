@@ -36,7 +36,7 @@ async def test_only_a_schema_that_the_engines_backend_lacks_is_refused(
     rig, schemas, complaint, takes_chat_tokens
 ):
     del rig.engines[1]
-    rig.set_all(takes_chat_tokens=takes_chat_tokens)
+    rig.set_all(takes_chat_tokens=takes_chat_tokens, parses_tools=False)
     site, heard = await rig.start(), []
     for schema in schemas:
         body = {"messages": [{"role": "user", "content": "Go"}], "max_tokens": 3} | formatted(schema)
@@ -46,6 +46,13 @@ async def test_only_a_schema_that_the_engines_backend_lacks_is_refused(
     assert (refused["error"]["code"], refused["error"]["param"]) == ("engine_rejected", "response_format")
     assert complaint in refused["error"]["message"]
     assert sum(call["max_tokens"] == 3 for call in rig.calls) == len(served)
+
+
+async def test_no_clients_schema_gives_an_engine_with_a_tool_parser_a_backend_that_its_calls_fail_on(rig):
+    del rig.engines[1]
+    body = {"messages": [{"role": "user", "content": "Go"}], "max_tokens": 3} | formatted(FOR_GUIDANCE)
+    answer = (await (await rig.start()).open(body, path="/v1/chat/completions")).response.json()
+    assert (answer["error"]["code"], rig.engines[0].backend) == ("engine_rejected", "xgrammar")
 
 
 NAMED = {"tool_choice": {"type": "function", "function": {"name": "b"}}}
@@ -69,6 +76,11 @@ CASES = {
         None,
     ),
     "that ask for nothing": (formatted({"type": "array", "uniqueItems": False, "allOf": [PLAIN]}), None),
+    "in an example": (formatted({"examples": [FOR_GUIDANCE], "type": "integer", "multipleOf": 1}), None),
+    "in a property that is named like one": (
+        formatted({"properties": {"examples": FOR_GUIDANCE}}),
+        "response_format",
+    ),
     "in no known shape": (
         {"tools": [1, {"function": []}], "tool_choice": [], "response_format": "json"},
         None,

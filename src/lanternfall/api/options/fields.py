@@ -68,7 +68,7 @@ _NOT_THE_GEO = Refused("a geography must be `inference_geo`, at the top of the b
 # To drop a geography would send content outside it. So one is found at any depth of an unknown field, with any
 # separator, and also in JSON that is in a string.
 _ANY_GEO = re.compile(
-    rb'(%b)\\*"\s*:(?!\s*(null|\\*"%b\\*"))'
+    rb'(%b)\\*"\s*:(?!\s*(null|false|\[\]|\{\}|\\*"(%b)?\\*"))'
     % ("|".join(("inference_geo", *_OTHER_GEO_NAMES)).replace("_", "[-_. ]?").encode(), ANY_GEO.encode())
 )
 _REFUSED = {

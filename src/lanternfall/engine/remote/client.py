@@ -71,6 +71,7 @@ class ChatRoute(NamedTuple):
     needs_messages: bool = False  # It does not take a chat's prompt as token ids.
     rejects_chats: bool = False  # As when its model has no chat template.
     failure: str = ""  # How else it failed them, if it did.
+    parses_tools: bool = False
 
 
 class Generation(NamedTuple):

@@ -135,7 +135,7 @@ class VllmClient(EngineClient):
         self._session.headers[RANK_HEADER] = str(self.rank)
         self._max_reply_tokens = 0  # It is looked up when first needed.
         self._last_tokens: set[tuple[int, bool]] = set()  # Those for which `_ends_a_reply` has held.
-        self._has_looked_for_an_eos = False
+        self._has_looked_for_an_eos = self._has_forced_a_call = False
         self._shows_misses = False  # As it does with `--enable-prompt-tokens-details`.
         self._omits_misses = False  # The Rust frontend leaves out a hit of 0.
         self._has_hit_route = False  # It hides hits, but for `hit_route`.
@@ -204,7 +204,7 @@ class VllmClient(EngineClient):
 
     def learn_device(self, metrics: Metrics) -> None:
         """Finds out whether the engine runs on a CPU. Needed once for each start of the engine."""
-        self._max_reply_tokens = 0
+        self._max_reply_tokens, self._has_forced_a_call = 0, False
         if metrics.ranks > 1 and self._named_rank is None:
             self._named_rank = 0
             log.warning(
@@ -386,6 +386,14 @@ class VllmClient(EngineClient):
             return (await self._try_grammar(stub, schemas.AT_ONCE | schemas.PROBE))[1] == schemas.ONLY_ANSWER
 
         demands = schemas.schemas_of(passthrough)
+        if (
+            self.chat_route.parses_tools
+            and not self._has_forced_a_call
+            and (demands.gap or demands.has_own_grammar)
+        ):
+            await self._force_a_call(
+                replace(passthrough, chat=True, fields=msgspec.json.encode(schemas.A_FORCED_CALL))
+            )
         if demands.would_take_outlines:
             await has_guidance()
         at_once = schemas.AT_ONCE if demands.forbids_silence else {}
@@ -393,6 +401,15 @@ class VllmClient(EngineClient):
         was_silent = bool(at_once) and ending == "stop"
         if demands.gap or was_silent:
             demands.check(has_guidance=await has_guidance(), was_silent=was_silent)
+
+    async def _force_a_call(self, call: Passthrough) -> None:
+        """An engine that rejects it, or fails on it, has another backend already."""
+        try:
+            await self._try_grammar(call, {})
+        except EngineError as error:
+            if not (error.failure.is_permanent or type(error) in (EngineError, EngineFailed)):
+                raise
+        self._has_forced_a_call = True
 
     async def _try_grammar(self, passthrough: Passthrough, more: dict[str, Any]) -> tuple[str, StopReason]:
         """Returns how a greedy reply ends. A prompt of one token needs no turn."""

@@ -4,6 +4,9 @@ By default vLLM's frontend accepts a schema if any grammar backend can enforce i
 which is that of its first grammar. Xgrammar passes over the keywords that it lacks, and guidance ends the reply at
 once. No route names the backend, so a probe finds it out. That probe would itself be a first grammar, so it
 follows the request's own, unless that would give the engine outlines, which passes over even `minimum`.
+
+Guidance cannot compile what most tool parsers make of a forced call. So on an engine with a tool parser, such a
+call goes before any client's grammar, and takes the backend that it needs.
 """
 
 from collections.abc import Iterator
@@ -25,6 +28,12 @@ PROBE = {
     "stop": [ONLY_ANSWER],  # A parser may hide the text, but not the `stop_reason`.
     "max_tokens": len(ONLY_ANSWER) + 3,
 }
+A_FORCED_CALL = GREETING | {
+    "tools": [{"type": "function", "function": {"name": "clock", "parameters": {"type": "object"}}}],
+    "tool_choice": "required",
+}
+_DATA = frozenset({"const", "default", "enum", "examples", "example"})
+_OF_NAMES = frozenset({"$defs", "definitions", "dependentSchemas", "patternProperties", "properties"})
 
 
 class Gap(NamedTuple):
@@ -40,6 +49,7 @@ class Schemas(NamedTuple):
     gap: Gap | None
     forbids_silence: str  # The field by which an empty reply would be wrong, if there is one.
     would_take_outlines: bool
+    has_own_grammar: bool  # Beside any that a parser makes of its tools.
 
     def check(self, *, has_guidance: bool, was_silent: bool) -> None:
         if has_guidance and was_silent:
@@ -76,6 +86,7 @@ def schemas_of(passthrough: Passthrough) -> Schemas:
         next((gap for gap in gaps if gap.keywords), None),
         next(filter(binding.get, binding), ""),
         any("patternProperties" in each for each in plain) and any(map(_lacked_in, plain)),
+        bool(outputs or form),
     )
 
 
@@ -89,21 +100,27 @@ def _parsed(value: Any) -> Any:
 
 
 def _objects_in(value: Any) -> Iterator[dict[str, Any]]:
-    left = [value]
+    """Leaves out the values that a schema only quotes."""
+    left = [("", value)]
     while left:
-        if isinstance(each := left.pop(), dict):
+        key, each = left.pop()
+        if isinstance(each, list):
+            left += [("", item) for item in each]
+        elif isinstance(each, dict) and key in _OF_NAMES:
+            left += [("", item) for item in each.values()]
+        elif isinstance(each, dict):
             yield each
-            left += each.values()
-        elif isinstance(each, list):
-            left += each
+            left += [(name, item) for name, item in each.items() if name not in _DATA]
 
 
 def _lacked_in(schema: dict[str, Any]) -> str:
-    """A property may have a keyword's name, so each is known by its value's type too. `tests/real` checks these."""
+    """Its first keywords that xgrammar lacks, if it has any. `tests/real` compares these with vLLM's list."""
     kinds = kind if isinstance(kind := schema.get("type"), list) else [kind]
     if isinstance(branches := schema.get("allOf"), list) and len(branches) > 1:
         return "`allOf` with several branches"
-    if isinstance(schema.get("multipleOf"), int | float):
+    if (step := schema.get("multipleOf")) and not (
+        step == 1 and "integer" in kinds and "number" not in kinds
+    ):
         return "`multipleOf`"
     if "array" in kinds and (schema.get("uniqueItems") or "contains" in schema):
         return "`uniqueItems` or `contains`"

@@ -76,7 +76,7 @@ async def added_to(evidence: Evidence, client: VllmClient, *, takes_images: bool
             for more in ({}, TOOLS | {"tool_choice": "auto"}, _AS_TOKEN_IDS)
         ]
     )
-    client.chat_route = _chat_route(plain, as_ids)
+    client.chat_route = _chat_route(plain, as_ids)._replace(parses_tools=isinstance(with_tools, Answer))
     await client.learn_hits(await client.stats())
     most = default = await client.max_reply_tokens()
     room = client.window_tokens - 1
