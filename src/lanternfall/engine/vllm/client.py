@@ -381,35 +381,33 @@ class VllmClient(EngineClient):
         return may_have_grammar(passthrough) and (not needs_prompt or any(schemas.schemas_of(passthrough)))
 
     async def compile_grammar(self, passthrough: Passthrough) -> None:
-        async def has_guidance() -> bool:
-            stub = replace(passthrough, fields=msgspec.json.encode(schemas.GREETING))
-            return (await self._try_grammar(stub, schemas.AT_ONCE | schemas.PROBE))[1] == schemas.ONLY_ANSWER
-
-        demands = schemas.schemas_of(passthrough)
-        if (
-            self.chat_route.parses_tools
-            and not self._has_forced_a_call
-            and (demands.gap or demands.has_own_grammar)
-        ):
-            await self._force_a_call(
-                replace(passthrough, chat=True, fields=msgspec.json.encode(schemas.A_FORCED_CALL))
-            )
-        if demands.would_take_outlines:
-            await has_guidance()
+        demands = await self.before_grammar(passthrough)
         at_once = schemas.AT_ONCE if demands.forbids_silence else {}
         ending, _ = await self._try_grammar(passthrough, at_once)
         was_silent = bool(at_once) and ending == "stop"
         if demands.gap or was_silent:
-            demands.check(has_guidance=await has_guidance(), was_silent=was_silent)
+            demands.check(has_guidance=await self._has_guidance(passthrough), was_silent=was_silent)
 
-    async def _force_a_call(self, call: Passthrough) -> None:
-        """An engine that rejects it, or fails on it, has another backend already."""
-        try:
-            await self._try_grammar(call, {})
-        except EngineError as error:
-            if not (error.failure.is_permanent or type(error) in (EngineError, EngineFailed)):
-                raise
-        self._has_forced_a_call = True
+    async def before_grammar(self, passthrough: Passthrough) -> schemas.Schemas:
+        """Keeps that request's grammar from giving the engine a backend that would harm others: see `schemas`."""
+        demands = schemas.schemas_of(passthrough)
+        may_choose = demands.gap or demands.has_own_grammar
+        if may_choose and self.chat_route.parses_tools and not self._has_forced_a_call:
+            try:
+                await self._try_grammar(replace(passthrough, chat=True, fields=schemas.A_FORCED_CALL), {})
+            except (
+                EngineError
+            ) as error:  # If it rejects that, or fails on it, it has another backend already.
+                if not (error.failure.is_permanent or type(error) in (EngineError, EngineFailed)):
+                    raise
+            self._has_forced_a_call = True
+        if demands.would_take_outlines:
+            await self._has_guidance(passthrough)
+        return demands
+
+    async def _has_guidance(self, passthrough: Passthrough) -> bool:
+        stub = replace(passthrough, fields=msgspec.json.encode(schemas.GREETING))
+        return (await self._try_grammar(stub, schemas.AT_ONCE | schemas.PROBE))[1] == schemas.ONLY_ANSWER
 
     async def _try_grammar(self, passthrough: Passthrough, more: dict[str, Any]) -> tuple[str, StopReason]:
         """Returns how a greedy reply ends. A prompt of one token needs no turn."""

@@ -29,6 +29,7 @@ from lanternfall.engine.vllm.wire import CHAT_COMPLETIONS, Tokenized
 from lanternfall.protocol.images import GAP, mark
 from lanternfall.protocol.reply import EngineFailure
 from lanternfall.protocol.request import EFFORTS, RenderedPrompt, TemplateHabits, least_effort_of
+from lanternfall.protocol.sampling import Passthrough
 from lanternfall.protocol.serving import Render
 from lanternfall.protocol.tokens import TOKEN_BYTES
 
@@ -210,6 +211,7 @@ class Renderer:
             fields = ("tools", "chat_template_kwargs", *_UNTOKENIZED_FIELDS)
             probe = {name: body[name] for name in fields if name in body} | {"messages": _GREETING}
             tokens = await self._tokenize(probe)
+            await self._client.before_grammar(Passthrough(True, msgspec.json.encode(probe), 1, 1))
             probe |= {"temperature": 0, "return_token_ids": True, "cache_salt": "probe"}
             answer = await self._client.post(
                 CHAT_COMPLETIONS, probe | {"max_tokens": 1}, _ChatAnswer, prefill_tokens=len(tokens)

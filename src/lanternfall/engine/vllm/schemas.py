@@ -28,10 +28,8 @@ PROBE = {
     "stop": [ONLY_ANSWER],  # A parser may hide the text, but not the `stop_reason`.
     "max_tokens": len(ONLY_ANSWER) + 3,
 }
-A_FORCED_CALL = GREETING | {
-    "tools": [{"type": "function", "function": {"name": "clock", "parameters": {"type": "object"}}}],
-    "tool_choice": "required",
-}
+_CLOCK = {"type": "function", "function": {"name": "clock", "parameters": {"type": "object"}}}
+A_FORCED_CALL = msgspec.json.encode(GREETING | {"tools": [_CLOCK], "tool_choice": "required"})
 _DATA = frozenset({"const", "default", "enum", "examples", "example"})
 _OF_NAMES = frozenset({"$defs", "definitions", "dependentSchemas", "patternProperties", "properties"})
 
