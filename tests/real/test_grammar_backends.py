@@ -25,7 +25,10 @@ SHORT_WORD = {"type": "string", "pattern": "^[a-z]+$", "maxLength": 5}
 NOT_FOR_GUIDANCE = {"oneOf": [{"enum": ["a", "b"]}, {"enum": ["c"]}], "not": {"const": "d"}}
 OBJECT, TEXT = {"type": "object"}, {"type": "string"}
 FROM_FIVE = {"type": "integer", "minimum": 5, "maximum": 7}  # Outlines would say any integer.
-FOR_OUTLINES = OBJECT | {"properties": {"b": PLAIN}, "required": ["b"], "patternProperties": {"^a$": PLAIN}}
+# Its reply is no object, in which a random model would write spaces until its limit.
+FOR_OUTLINES = PLAIN | {
+    "$defs": {"a": OBJECT | {"properties": {"b": PLAIN}, "patternProperties": {"^a$": PLAIN}}}
+}
 SCHEMAS = [
     *(PLAIN, SHORT_WORD, FOR_GUIDANCE, NOT_FOR_GUIDANCE, {"allOf": [TEXT]}, TEXT | {"maxLength": 5}),
     *(TEXT | {"format": "date"} | more for more in ({}, {"minLength": 12})),
