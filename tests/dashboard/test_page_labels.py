@@ -25,7 +25,7 @@ def test_a_requests_record_goes_when_the_key_is_replaced_with_a_wrong_one(page, 
     if reloads:
         page.reload()
     page.get_by_text("Requests are shown only with the key.").wait_for()
-    expect(page.locator("#request .timeline")).to_have_count(0)
+    assert page.locator("#request .timeline").count() == 0
 
 
 @pytest.mark.parametrize("names", [("h100", "a100"), ("h100-spot", "a100-spot")])
