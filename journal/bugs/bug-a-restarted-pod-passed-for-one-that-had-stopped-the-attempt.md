@@ -16,4 +16,4 @@
 
 **That alone changed nothing live:** 22 of 40 streams still failed. Each had sent back a text that did not tokenise as it was made, so nobody knew its tokens. The scheduler that a client leaves now keeps them on real engines too, and the resume takes those that match its event's digest. `test_the_scheduler_that_a_client_left_has_its_tokens_if_its_pod_is_gone` shows that. Then 4 of 120 streams failed.
 
-**What is left.** Those four are probably replies that are passed through, which no engine without the plugin can continue. 2.5% of that load's random prompts end inside a character, and so are passed through. We did not trace each.
+**What is left.** Replies that are passed through still fail, since no engine without the plugin can continue them. 2.5% of that load's random prompts end inside a character, and so are passed through. In a later run of 120 streams, the 118 plain ones completed, and the two that were passed through failed. To make their text at the scheduler would mean copying a quirk of vLLM, which repeats such a prompt.

@@ -13,6 +13,7 @@ import httpx2
 import pytest
 
 from lanternfall.client import AsyncResumingTransport, ClientTimeouts
+from lanternfall.client.endpoints import Endpoints, Search, finish_search
 from lanternfall.client.turns import MAX_RESUMES_IN_FLIGHT, Turns, end_turn, take_turn, take_turn_blocking
 from tests.api.rig import completion, eventually, set_clients_clock
 from tests.api.test_quotas import exhaust
@@ -190,3 +191,23 @@ async def test_a_resume_that_stops_waiting_holds_no_place(how):
     assert all(held) and turns.rivals(now_s + 600, now_s) == len(held)
     end_turn(held.pop())
     assert take_turn_blocking(turns, now_s + 600, 0)
+
+
+async def test_only_some_of_a_crowd_search_at_once_but_a_near_deadline_never_waits():
+    endpoints, searching = Endpoints.of(["http://one", "http://other"], Random(0)), set()
+    answer = asyncio.get_running_loop().create_future()
+
+    def search(name, left_s):
+        def probe(_):
+            searching.add(name)
+            return answer
+
+        return asyncio.create_task(
+            finish_search(Search(endpoints, PATIENT, probe, time.monotonic() + left_s))
+        )
+
+    searches = [search(number, 600) for number in range(1000)] + [search("near", 60)]
+    await eventually(lambda: "near" in searching)
+    assert len(searching) == 256 + 1
+    answer.set_result(True)
+    assert all(await asyncio.gather(*searches))

@@ -30,7 +30,7 @@ from random import Random
 from time import monotonic
 from typing import Generic, Protocol, TypeVar
 
-from lanternfall.client.turns import Turns
+from lanternfall.client.turns import Turn, Turns, end_turn, take_turn
 
 DEFAULT_DEADLINE_S = 600.0
 MIN_DEADLINE_S = 2.0  # From here up, a frozen scheduler cannot keep a client from hearing its ending.
@@ -56,6 +56,7 @@ _HURRY_S = 2.0  # With less time left than this, every scheduler is probed at on
 _MIN_WAIT_S = 0.3
 _LAST_RESORT_S = 1.0  # With less time left than this, a scheduler that can only say the ending will do.
 _BETTER_SEARCH_S = 0.6  # For a better scheduler than one that would do.
+_MAX_SEARCHES = 256  # Thousands at once would leave a client no time to read the answers to their probes.
 _MAX_HEADER_BYTES = 8000  # Proxies commonly refuse a header line of over 8 KiB.
 
 
@@ -223,6 +224,7 @@ class Endpoints:
     def __init__(self, tiers: Iterable[Sequence[Endpoint]], rng: Random) -> None:
         self.tiers = [list(tier) for tier in tiers if tier]
         self.all = list(dict.fromkeys(chain(*self.tiers)))
+        self.searches = Turns(_MAX_SEARCHES)
         self._rng = rng
         # When schedulers last fell silent. Several at once count as one, and so does one that does it again.
         self._silences_s: list[float] = []
@@ -379,6 +381,7 @@ class Search(Generic[ProbeT]):
         spreads: bool = False,
     ) -> None:
         """With a hint, only a scheduler that suits it will do, and with `geos` only one inside them."""
+        self._turns = endpoints.searches
         self._spreads = spreads and not hint
         self._crowded: list[Endpoint] = []
         self.pending: dict[ProbeT, Endpoint] = {}
@@ -399,6 +402,11 @@ class Search(Generic[ProbeT]):
         self._until_s = min(deadline_s, hint.given_s + _BETTER_SEARCH_S) if hint else deadline_s
         self._next_wave_s = float("-inf")
         self._last_resort: Endpoint | None = None
+
+    async def take_turn(self) -> Turn | None:
+        """It goes on without one if its time is nearly up."""
+        wait_s = 0.0 if self.found else max(self._until_s - monotonic() - _HURRY_S, 0.0)
+        return await take_turn(self._turns, self._deadline_s, wait_s)
 
     def advance(self, now_s: float) -> float | None:
         """Returns None once a scheduler is found, every probe has failed, or the deadline has passed."""
@@ -460,12 +468,16 @@ class Search(Generic[ProbeT]):
 async def finish_search(search: Search[asyncio.Task[bool]]) -> Endpoint | None:
     """Thousands of searches may share one probe. `asyncio.wait` would walk them all each time one left."""
     loop, woken, awaited = asyncio.get_running_loop(), asyncio.Event(), set[asyncio.Task[bool]]()
-    while (wait_s := search.advance(monotonic())) is not None:
-        for probe in search.pending.keys() - awaited:
-            probe.add_done_callback(lambda _: woken.set())
-            awaited.add(probe)
-        timer = loop.call_later(wait_s, woken.set)
-        await woken.wait()
-        woken.clear()
-        timer.cancel()
+    turn = await search.take_turn()
+    try:
+        while (wait_s := search.advance(monotonic())) is not None:
+            for probe in search.pending.keys() - awaited:
+                probe.add_done_callback(lambda _: woken.set())
+                awaited.add(probe)
+            timer = loop.call_later(wait_s, woken.set)
+            await woken.wait()
+            woken.clear()
+            timer.cancel()
+    finally:
+        end_turn(turn)
     return search.found

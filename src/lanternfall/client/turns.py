@@ -43,7 +43,8 @@ _place = attrgetter("place")
 class Turns:
     """It does no I/O, and any thread may call it."""
 
-    def __init__(self) -> None:
+    def __init__(self, most_rivals: int = MAX_RESUMES_IN_FLIGHT) -> None:
+        self._most_rivals = most_rivals
         self._waiting: list[Turn] = []  # Both are in order of place.
         self._in_flight: list[Turn] = []
         self._numbers, self._lock = count(), threading.Lock()
@@ -71,7 +72,7 @@ class Turns:
 
     def _give(self, now_s: float) -> None:
         waiting, in_flight = self._waiting, self._in_flight
-        while waiting and _rivals(in_flight, waiting[0].place[0], now_s) < MAX_RESUMES_IN_FLIGHT:
+        while waiting and _rivals(in_flight, waiting[0].place[0], now_s) < self._most_rivals:
             insort(in_flight, turn := waiting.pop(0), key=_place)
             turn.is_given = True
             turn.on_given()
