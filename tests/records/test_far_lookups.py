@@ -13,12 +13,8 @@ from lanternfall_lab.fuzz.api.loop import LoopHost
 from lanternfall_lab.native.clock import Clock
 from tests.records.rig import Rig, View, ended, request
 
-IN_TURN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Its reads are made one after another."
-)
 
-
-@pytest.mark.parametrize(("read_s", "view_s"), [(0.2, 0.4), pytest.param(0.9, 2.0, marks=IN_TURN)])
+@pytest.mark.parametrize(("read_s", "view_s"), [(0.2, 0.4), (0.9, 2.0)])
 def test_a_verdict_that_is_stored_after_a_second_is_shown_within_three(read_s, view_s):
     """The times of a read and a view span those of journal/what-the-store-spends.md."""
     rig, clock, fact = Rig(), Clock(), ended(request())

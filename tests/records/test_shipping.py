@@ -130,11 +130,15 @@ def test_a_recorder_that_cannot_read_the_marks_vouches_for_nothing_in_a_log_that
         assert rig.coverage().marks == restored
 
 
-TOO_WEAK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Retries have no back-off.")
+WHOLE_FILES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A file is shipped whole.")
 
 
-@pytest.mark.parametrize("size_bytes", [28_000, pytest.param(2800, marks=TOO_WEAK)])
-def test_a_store_with_room_for_its_load_recovers_from_a_stall(monkeypatch, size_bytes):
+@pytest.mark.parametrize(
+    ("size_bytes", "limits"),
+    [(28_000, None), (2800, None), pytest.param(2800, SpoolLimits(memory_bytes=800_000), marks=WHOLE_FILES)],
+    ids=["strong", "weak", "weak, with a backlog in files"],
+)
+def test_a_store_with_room_for_its_load_recovers_from_a_stall(monkeypatch, size_bytes, limits):
     """This store works through its queue in order, even where the caller has given up."""
     append, bytes_per_s = MemoryLog.append, 1.5 * 12 * 4 * size_bytes
 
@@ -146,7 +150,7 @@ def test_a_store_with_room_for_its_load_recovers_from_a_stall(monkeypatch, size_
             raise StoreAway
         return await append(log, kind, page, body)
 
-    with running(DOZEN) as rig:
+    with running(DOZEN, limits=limits) as rig:
         free_at_s = rig.clock.now_s + 10
         monkeypatch.setattr(MemoryLog, "append", queued)
         serve(rig, 90, size_bytes=size_bytes)

@@ -41,7 +41,9 @@ _ENTRIES_IN_A_SHIPMENT = 24
 _QUICK_S = 1.0  # Half of the least time that the store has to confirm an append.
 _WARY_S = 10.0  # For so long after a failure, shipments grow only while they are quick.
 _SLOW_S = 4.0  # A shipment that takes longer has waited in a queue, where settlers' calls wait too.
-_MIN_SHIPMENT_BYTES = 64 * 1024
+_MIN_SHIPMENT_BYTES = 64 * 1024  # In place of one entry, if those are smaller.
+_LEAST_PART = 1 / 32
+_QUEUED_S = 0.4  # A part of an entry that takes this much longer than the quickest has waited behind others.
 _SHIPMENTS_AT_ONCE = 2  # Of memory, and as many of the backlog. One is sent while the other is confirmed.
 _RECEIPTS_AT_ONCE = 2000
 _READ_TRIES = 5
@@ -68,8 +70,10 @@ class Courier:
         self._on_loss = on_loss
         self._is_store_away = False
         # A shipment that times out is sent again whole. So after a failure they start small, and they grow by
-        # steps and shrink by halves, or the backlog would jam the store again at once.
-        self._entries = _ENTRIES_IN_A_SHIPMENT
+        # steps and shrink by halves, or the backlog would jam the store again at once. If they go on failing,
+        # they shrink to a part of one entry, since the store still works through those that were given up.
+        self._entries: float = _ENTRIES_IN_A_SHIPMENT
+        self._quickest_s = inf  # Of those since the last failure.
         self._slowness_s = 0.0  # How long its last shipment took.
         self._on_their_way: set[int] = set()  # Batches from memory.
         self._has_more_batches = self._has_more_parcels = self._is_late = False
@@ -151,9 +155,12 @@ class Courier:
         ):
             await asyncio.wait(shipments, return_when=asyncio.FIRST_COMPLETED)
 
+    def _room_bytes(self, entries: float) -> float:
+        return max(entries * self._shipper.entry_bytes, min(entries, 1) * _MIN_SHIPMENT_BYTES)
+
     def _take_due(self, waiting: Iterable[Load]) -> tuple[list[Load], bool]:
         """Returns a shipment's worth of those that are due, and whether more are."""
-        room_bytes = max(self._entries * self._shipper.entry_bytes, _MIN_SHIPMENT_BYTES)
+        room_bytes = self._room_bytes(self._entries)
         due: list[Load] = []
         due_before_s = cache(self._due_before_s)
         for each in waiting:
@@ -218,16 +225,26 @@ class Courier:
         parcels[0].segment.is_unreadable = True
         return Contents([], [], is_whole=False)
 
+    def _resize_part(self, shipped_bytes: int) -> None:
+        """A wait that the least part had is not of its own making. A whole file shows that the store is strong."""
+        if self._slowness_s < self._quickest_s or self._entries == _LEAST_PART:
+            self._quickest_s = self._slowness_s
+        entries = self._entries * (0.75 if self._slowness_s > self._quickest_s + _QUEUED_S else 1.5)
+        self._entries = 1 if shipped_bytes > self._room_bytes(1) else min(max(entries, _LEAST_PART), 1)
+
     async def _ship(self, facts: list[PackedFact], batches: Iterable[tuple[int, tuple[str, ...]]]) -> None:
         """`batches` has their ids and holders. It is read afterwards, since a late batch gains holders."""
         began_s = self._io.now_s()
         try:
             await self._shipper.ship(facts)
         except StoreAway:
-            self._is_store_away, self.failed_s, self._entries = True, self._io.now_s(), 1
+            self._is_store_away, self.failed_s, self._quickest_s = True, self._io.now_s(), inf
+            self._entries = max(min(self._entries / 4, 1), _LEAST_PART)
             raise
         self._is_store_away, self._slowness_s = False, self._io.now_s() - began_s
-        if self._slowness_s > _SLOW_S:
+        if self._entries < 1:
+            self._resize_part(sum(len(fact.packed) for fact in facts))
+        elif self._slowness_s > _SLOW_S:
             self._entries = max(self._entries // 2, 1)
         elif self._slowness_s < _QUICK_S or began_s > self.failed_s + _WARY_S:
             self._entries = min(self._entries + 1, _ENTRIES_IN_A_SHIPMENT)

@@ -26,6 +26,7 @@ from lanternfall.runtime.store import StoreAway
 
 _STORE_S = 6.0
 _RECONNECTS_S = 5.0
+_QUICK_VIEW_S = 0.4
 _MAX_TRIES = 3  # While the store answers some reads, and others time out.
 _RUNNING = {"status": "running", "error": None}
 # A request that is older, and of which nothing is found, is from before the log began, unless a trio still has it.
@@ -92,7 +93,16 @@ class Lookups:
         verdict, whole_since_ms = await self._read_verdict(request)
         if verdict:
             return _final(request, verdict)
-        view, running = await self._view_with_running(request, ask_running)
+        watching = asyncio.ensure_future(self._watch_beside_view(request))
+        viewing = asyncio.ensure_future(self._view_with_running(request, ask_running))
+        try:
+            await asyncio.wait([viewing, watching], return_when=asyncio.FIRST_COMPLETED)
+            if watching.done() and (verdict := watching.result()):
+                return _final(request, verdict)
+            view, running = await viewing
+        finally:
+            watching.cancel()
+            viewing.cancel()
         if not view.has_store:
             return self._without_store(request, view, running)
         if whole_since_ms is None:  # The store is back, and the view may have facts from after a verdict.
@@ -183,12 +193,20 @@ class Lookups:
     async def _await_verdict(self, request: RequestRef, found: Outcome) -> Verdict | None:
         """Waits briefly for a verdict that is due at once, so that a look-up right after a reply is final."""
         age_s = self._clock.now_s() - found.deciding.at_ms / 1000
-        now_s = asyncio.get_running_loop().time
-        until_s = now_s() + self._await_verdict_s - max(age_s, 0)
         awaits_receipt = found.lacks_receipt and found.deciding.resumes is not Resumes.ANY_REPLY
         is_due = awaits_receipt or due_of(found).covered_ms == 0
+        return await self._watch(request, self._await_verdict_s - max(age_s, 0)) if is_due else None
+
+    async def _watch_beside_view(self, request: RequestRef) -> Verdict | None:
+        """With far store nodes a view takes seconds, in which the verdict may come."""
+        await asyncio.sleep(_QUICK_VIEW_S)
+        return await self._watch(request, self._await_verdict_s)
+
+    async def _watch(self, request: RequestRef, for_s: float) -> Verdict | None:
+        now_s = asyncio.get_running_loop().time
+        until_s = now_s() + for_s
         with suppress(StoreAway, TimeoutError):
-            while is_due and now_s() + self._retry_s < until_s:
+            while now_s() + self._retry_s < until_s:
                 await asyncio.sleep(self._retry_s)
                 # A peek costs the store's leader nothing, but only a sure read shows which verdict is the first.
                 async with asyncio.timeout_at(until_s):
