@@ -114,7 +114,7 @@ by that try's deadline. There are three limits:
     lanternfall recorders --retire NODE         # stop waiting for the trio of that node
 
 New trios list themselves, and when a changed fleet file regroups nodes, each closes its old trio as it restarts. A pod
-closes its recorder when it stops in order, and so does the second node of a trio to stop, unless another has. After a restart, it saves no resume until it has reached the store.
+closes its recorder when it stops in order, and so does the second node of a trio to stop, unless another has. So does the last, if the operator drains it. After a restart, a closed recorder saves nothing until it has reached the store.
 
 Before you stop a region for good, give each of its trios notice with `--remove`. For a day, each node then closes as it stops in
 order, and the trio leaves the list with no request in doubt.
@@ -122,7 +122,7 @@ order, and the trio leaves the list with no request in doubt.
 Retire a trio if two of its nodes have gone without closing. Requests that were open since its last marks then settle in doubt.
 The command refuses a trio that is less than a minute behind. In case it was only cut off, event ids name it for a week, and it
 saves no resume of their requests. A request whose scheduler had not heard of the retirement settles in doubt. Usage has a hole for that week, unless `--stopped` is given.
-A trio whose nodes have all stopped in order is retired by the first scheduler whose fleet file lacks them.
+A trio whose nodes have all stopped in order is retired by the first scheduler whose fleet file lacks them, with that hole.
 
 If one recorder is dead and another crashes, the trio waits for the dead one's disk, and the list names that node.
 Start it again, or retire it: that gives up only its disk, and the other two go on.

@@ -41,6 +41,15 @@ Each is now a planted bug, which the tests must catch.
 The models check rules, and only `replies` runs any of the product's code. `settling` gets the log's order by a conditional append,
 where the product lets the first completion in the log claim the call. [The campaign](the-campaign-through-the-api.md) checks the code.
 
+## What the models leave out
+
+These rules came later, and only the tests and the campaigns check them.
+
+- Closing one recorder of a trio, by a vote, a notice or a drain, and speaking for an orderly pause. In `roster` a trio closes as one node.
+- Facts with no stamp, and so `counted_through` and the holes.
+- The wait for a receipt, start marks, withdrawals that come late, and the corrections that move a call's bill.
+- Marking while reads of the marks time out, the facts that a scheduler keeps until the log has them, and notes of a stream's position.
+
 ## Limits that remain
 
 The tests show that each of these really gives a wrong verdict.

@@ -97,7 +97,7 @@ One small shipment gets through, its recorder goes straight back to four of 3 Mi
 
 The columns' loads are 4.8, 1.9 and 4.8 MB/s. We chose the third rule, since it changes nothing until a shipment fails. The fourth would also shrink shipments that only wait for their link's quota.
 The model shows that this can happen, and not that it is what happened: it has no settlers and no reads, and the real run has not been repeated.
-The smallest shipments are still retried without a back-off, so a store that is too weak even for those stays jammed. `test_shipping.py` has both cases.
+[Shipments now shrink further](bugs/bug-retries-kept-a-weak-store-jammed.md) for a store that is too weak even for one entry.
 
 ## Rolling from 130ed6e0 and back
 

@@ -119,7 +119,7 @@ These are single runs of five nodes at `--scale 0.01`, on four cores that other 
 that begins after its read would. A stale read cannot raise a mark, which rests on confirmed appends.
 
 **Why some final answers take over 3 s.** A look-up reads the verdicts (0.05 to 1.1 s), builds a view (0.4 to 2.0 s), sleeps, peeks, and reads the verdicts again (0.2 to 0.9 s). Each step is several round trips to a
-leader on another continent, one after another. Watching for the verdict during the view left 16 and 5 of 36 over 3 s in two runs on starved cores, where the verdict itself was late. That showed no gain, and was taken out.
+leader on another continent, one after another. Watching for the verdict during the view left 16 and 5 of 36 over 3 s in two runs on starved cores, where the verdict itself was late. That showed no gain, and was taken out. [It is back](bugs/bug-a-look-up-watched-for-its-verdict-too-late.md) for slow views.
 
 ## What is left
 

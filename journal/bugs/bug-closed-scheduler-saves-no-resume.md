@@ -13,5 +13,6 @@ trio then went down, and every resume timed out. A gate that had closed to resta
 
 **What is left to try.** Both peers could let a closed pod open again, by promising to list it in the log before they next
 mark or answer. That promise must outlast their crashes and old disks, or verdicts would be wrong.
+[Two such designs were worked through](../a-trio-that-has-stopped.md#opening-a-closed-recorder-without-the-store), and neither was built. A closed recorder now refuses new requests' facts too.
 
 **Test.** The last two tests in `tests/records/test_departures.py`. The pod's case is expected to fail.

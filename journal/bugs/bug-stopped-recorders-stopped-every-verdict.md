@@ -1,6 +1,6 @@
 # Recorders that had stopped in order stopped every verdict
 
-**Status:** fixed for two of a trio, and for a trio that leaves the fleet file
+**Status:** fixed, but for the requests that are open as signals stop all three of a trio
 
 **Found by:** models that tested an operator's steps on live clusters.
 
@@ -16,5 +16,4 @@ start again on an old fleet file, cut off. A retirement is safe against that.
 
 **Test.** `test_marks_go_on_while_two_nodes_of_a_trio_are_stopped` in `tests/records/test_departures.py`, and the two after it. One of its cases is an expected failure that had been removed while it still failed.
 
-**Cost.** The second to stop takes up to a second longer, and saves no resume after its restart until it has reached the store. Verdicts still wait while all three are stopped and planned.
-Resumable requests that were open before such a retirement, and do not complete, are `unknown`. `recorders --remove` avoids that.
+**Cost.** The second to stop takes up to a second longer, and saves no resume after its restart until it has reached the store. [A later entry](../a-trio-that-has-stopped.md) deals with all three.

@@ -179,6 +179,19 @@ def test_no_export_hides_what_a_dropped_trio_saves_on_the_old_fleet_file(how):
         assert held_s == inf or not is_left_out_unsaid(rig, end)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The log has never heard of that trio.")
+def test_nor_what_a_new_trio_saves_before_it_first_reaches_the_store():
+    with running() as rig:
+        rig.fleet = WITH_GATES
+        rig.cut_off = {FIRST, *planned_trios(WITH_GATES)[0].recorders}
+        stop(rig, FIRST)
+        for name in sorted(rig.cut_off):
+            rig.start(name)
+        rig.wait(5.0)
+        held_s = rig.end(FIRST, end := rig.fact(rig.request(), ending="completed"))
+        assert held_s == inf or not is_left_out_unsaid(rig, end)
+
+
 def test_a_closed_recorder_and_one_peer_save_nothing_behind_the_marks_of_the_third():
     with running(SMALL) as rig:
         stop(rig, POD)

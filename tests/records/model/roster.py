@@ -23,7 +23,7 @@ class State(NamedTuple):
     is_dead: bool = False
     new_mark: int = 0
     is_retired: bool = False  # By the operator's command.
-    ids_name_it: bool = False  # The request's scheduler knew of the retirement.
+    ids_name_it: bool = False  # The request's scheduler knew of the retirement, or that it was silent.
     is_saved: bool = False
     is_stored: bool = False
     verdict: str | None = None
@@ -53,6 +53,9 @@ class Roster:
         else:
             yield from self._new_trio(s)
         is_needed = s.is_listed[0] and s.listed_from < LIFE[-1] and s.new_mark < LIFE[-1]
+        is_needed &= not (
+            (s.ids_name_it and not s.is_retired) or self._bug == "no request waits for a stopped trio"
+        )
         if s.old_mark >= LIFE[-1] and not s.verdict and (s.is_retired or not is_needed):
             verdict = "resumed" if s.is_stored else "no resume"
             is_unseen = s.is_retired and not s.ids_name_it and self._bug != "a retired trio is taken for dead"
@@ -89,4 +92,5 @@ class Roster:
                 retired = s._replace(is_retired=True, new_mark=LAST_TICK)
                 yield "the operator retires the new trio, which is only cut off", retired
                 if not s.is_saved:
-                    yield "so it does, before the request arrives", retired._replace(ids_name_it=True)
+                    yield "the new trio is silent as the request arrives", s._replace(ids_name_it=True)
+                    yield "it is retired before the request arrives", retired._replace(ids_name_it=True)

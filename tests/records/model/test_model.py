@@ -109,6 +109,7 @@ def in_replies(bug, promise, client):
                 "retiring a trio flags nothing": MISSED,
                 "a retired trio is taken for dead": MISSED,
                 "a resume ignores its id's retired trios": MISSED,
+                "no request waits for a stopped trio": MISSED,
                 "a trio leaves with no closing mark": "the request is settled",
             }.items()
         ),
