@@ -10,6 +10,7 @@ its first mark until its closing ones.
 
 from collections.abc import Collection, Iterable
 from itertools import pairwise
+from operator import attrgetter
 
 import msgspec
 from msgspec import Struct
@@ -121,7 +122,7 @@ class Coverage:
         return list(self._runs.get(trio, {}).values())
 
     def last_marks(self, trio: str) -> dict[str, Mark]:
-        return {mark.recorder: mark for mark in sorted(self.marks_of(trio), key=lambda mark: mark.key)}
+        return {mark.recorder: mark for mark in sorted(self.marks_of(trio), key=attrgetter("started_ms"))}
 
     def has_stopped(self, trio: str) -> bool:
         """Whether each of its recorders has stopped in order or left, and so has shipped all."""
