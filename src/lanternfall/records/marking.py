@@ -359,9 +359,9 @@ class Marker:
         return me in self._closures.names or any(me in beat.closed for beat, _ in self._beats.values())
 
     def _catch_up_from_peers(self) -> None:
-        if self._is_closed():
+        if self._has_read_log or self._is_closed():
             return
-        if self._has_read_log or (self._run and not (self.is_caught_up and self._is_ahead(self._run))):
+        if self._run and not (self.is_caught_up and self._is_ahead(self._run)):
             return
         if len(self._beats) == len(self._peers) and self._is_known_as_listed() and self._is_time_confirmed():
             self._refuses_through_ms = self._start_run().started_ms

@@ -153,8 +153,10 @@ class Coverage:
         gaps = self._gaps_of(trio) if trio != NO_TRIO else []
         recent = [gap for gap in gaps if self._newest_ms - _GAPS_MATTER_MS < gap[1] < FOREVER_MS]
         recent = [gap for gap in recent if not self._was_dissolved_unseen(trio, *gap)]
+        if not recent:
+            return {}
         awaited = {}
-        for name in recorders_of(trio) if recent else ():
+        for name in recorders_of(trio):
             reach_ms = max((_reach_ms(each, marks) for each in marks if each.recorder == name), default=0)
             if starts_ms := [after for after, through in recent if reach_ms < through]:
                 awaited[name] = starts_ms[0]
