@@ -38,7 +38,7 @@ def stores(monkeypatch):
     )
     stores = SimpleNamespace(roll=run, restarted=[], hung="", lease=reload.RollLease())
     stand_ins = {"_restart": restart, "_takes_writes": takes_writes, "_reload": AsyncMock(), "_STORES_S": 0}
-    for name, stand_in in stand_ins.items():
+    for name, stand_in in (stand_ins | {"_PEERS_S": 0}).items():
         monkeypatch.setattr(roll, name, stand_in)
     return stores
 
@@ -51,6 +51,14 @@ async def test_no_other_store_node_is_restarted_beside_a_hung_one(stores, force,
     with pytest.raises(error, match="store-2"):
         await stores.roll(force)
     assert stores.restarted == restarted
+
+
+async def test_a_roll_waits_for_a_store_node_that_is_only_late(stores, monkeypatch):
+    answers = iter([False])
+    monkeypatch.setattr(roll, "_PEERS_S", 3600)
+    monkeypatch.setattr(roll, "_takes_writes", AsyncMock(side_effect=lambda *_: next(answers, True)))
+    await stores.roll()
+    assert stores.restarted == STORES
 
 
 async def test_two_rolls_at_once_take_turns(stores):

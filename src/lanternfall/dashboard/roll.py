@@ -26,6 +26,7 @@ _RETURN_S, _READING_S = 180.0, 3600.0
 _EXEC_S = 30.0  # A supervisor answers nothing while it reloads.
 _HEIR_S = 30.0
 _STORES_S = 15.0  # Longer than an election usually takes.
+_PEERS_S = 90.0  # Under load, a few elections and a catching up may follow each other.
 _GREETING_S = 2.0
 _POLL_S = 0.2
 
@@ -55,7 +56,8 @@ async def roll(poller: Poller, force: bool) -> AsyncIterator[Step]:
             await poller.refresh_manifest()
             if not (node := next((each for each in poller.manifest.nodes if each.name == name), None)):
                 continue
-            if node.role == "store" and (unwell := await _unwritable_store(poller, besides=name)):
+            within_s = _STORES_S if unrolled else _PEERS_S
+            if node.role == "store" and (unwell := await _unwritable_store(poller, within_s, besides=name)):
                 unrolled = (
                     f"{unwell} takes no writes or is behind, so not all store nodes restarted; roll again"
                 )
@@ -99,10 +101,10 @@ async def _lease(poller: Poller) -> AsyncIterator[Callable[[], Awaitable[bool]]]
             await poller.admin.call(url, "roll/release", own_id)
 
 
-async def _unwritable_store(poller: Poller, besides: str = "") -> str:
+async def _unwritable_store(poller: Poller, within_s: float, besides: str = "") -> str:
     """Returns the name of a store node that takes no writes. Another that restarted would wait for that one."""
     stores = [node for node in poller.manifest.nodes if node.role == "store" and node.name != besides]
-    async for _ in tries(_STORES_S, _POLL_S):
+    async for _ in tries(within_s, _POLL_S):
         if not (stores := [node for node in stores if not await _takes_writes(poller, node)]):
             return ""
     return stores[0].name
@@ -112,7 +114,7 @@ async def _check(poller: Poller) -> None:
     snapshot = await poller.snapshot()
     nodes = poller.manifest.nodes
     silent = (node.name for node in nodes if node.name in snapshot.down and node.role not in POD_ROLES)
-    if down := next(silent, "") or await _unwritable_store(poller):
+    if down := next(silent, "") or await _unwritable_store(poller, _STORES_S):
         raise InputError(f"{down} is down, so the cluster may have no node to spare; --force rolls anyway")
     pods = [pod for region in snapshot.regions for pod in region.pods]
     decoders = Counter(pod.model for pod in pods if pod.role == "decode" and pod.model is not None)
