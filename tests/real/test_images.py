@@ -145,7 +145,7 @@ def test_each_sdk_gets_the_engines_own_reply_and_only_the_same_image_is_a_hit(st
         for words in over_by_its_image, WINDOW_TOKENS:
             asked["messages"][0]["content"][2]["text"] = QUESTION + "word " * words
             assert claude.messages.count_tokens(**asked).input_tokens == own.usage.prompt_tokens + words
-            with pytest.raises(anthropic.BadRequestError, match="context_length_exceeded"):
+            with pytest.raises(anthropic.BadRequestError, match="The prompt is too long"):
                 claude.messages.create(**asked, max_tokens=1)
         with pytest.raises(openai.BadRequestError, match="truncated"):
             ours.chat.completions.create(**GREEDY, messages=chat_about(files[1][:-500]))
