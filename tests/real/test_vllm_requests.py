@@ -157,13 +157,14 @@ def rejected_calls(engines: dict[str, int]) -> float:
     )
 
 
-def test_a_cache_hit_is_the_engines_own_figure_or_unknown(engines, wrap):
-    for number, wanted in ((0, [(0, "recompute"), (896, "reuse")]), (1, [(None, "unknown")] * 2)):
+def test_a_cache_hit_is_the_engines_own_figure_whatever_its_flags(engines, wrap):
+    wanted = [(0, "recompute"), (896, "reuse")]
+    for number in range(2):
         cluster, prompt = wrap(number), prompt_of(400, 1000)
         before = counted([list(engines)[number]], "vllm:prefix_cache_hits_total")
         replies = [ask(cluster.nodes("scheduler")[0].url, cluster.api_key, prompt, 4) for _ in range(2)]
         assert [(reply.cached_tokens, plan_of(cluster, reply)["transport"]) for reply in replies] == wanted
-        calls = 1 if number else 2  # An engine that tells hits is asked for one before the reply.
+        calls = 3 if number else 2  # The hit is asked for first if one is expected, or the engine hides it.
         assert counted([list(engines)[number]], "vllm:prefix_cache_hits_total") - before == calls * 896
 
 
