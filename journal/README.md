@@ -127,6 +127,8 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [everything-but-the-harmless](everything-but-the-harmless.md): which of an engine's settings are its identity.
 - [one-gate-for-a-clients-content](one-gate-for-a-clients-content.md): where our client and the front may send a bound key's prompts.
 - [turns-by-deadline](turns-by-deadline.md): the order of a crowd of resumes, and what is still late.
+- [keeping-the-only-copy](keeping-the-only-copy.md): how long a reply is kept for its client, and who pays.
+- [roll-calls](roll-calls.md): resuming without the store.
 - [tenants-behind-a-gateway](tenants-behind-a-gateway.md): `X-Tenant`, and why it is no way round `geos` or `models`.
 - [the-http-server](the-http-server.md): a bare protocol, and one loop for all streams.
 - [a-digest-that-cannot-be-forged](a-digest-that-cannot-be-forged.md): why an event id hides a keyed digest of the reply, where it had a CRC.
@@ -206,6 +208,9 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [a-pool-for-each-model](a-pool-for-each-model.md): several models on one fleet, what they share, and prompts too long for a link's quota.
 - [changing-models-while-serving](changing-models-while-serving.md): names that keep their meaning, aliases without state, and a call that was billed twice.
 - [choosing-the-billed-try](choosing-the-billed-try.md): which of a call's tries is billed.
+- [moving-a-calls-bill](moving-a-calls-bill.md): corrections when the right try turns up late.
+- [a-trio-that-has-stopped](a-trio-that-has-stopped.md): settling without it.
+- [an-aged-store](an-aged-store.md): what five years of totals cost.
 - [whose-silence](whose-silence.md): how a client tells a frozen scheduler from a full link.
 
 ## Operating
@@ -1025,10 +1030,15 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 ### Since 0.4.0
 
 - [A backlog that was shipped again was billed twice](bugs/bug-a-backlog-that-was-shipped-again-was-billed-twice.md)
+- [A bound key's look-ups need a scheduler inside its geos](bugs/bug-a-bound-keys-look-ups-needed-a-scheduler-inside.md)
+- [A bound request got 503 while its only pod was replaced](bugs/bug-a-bound-request-was-refused-as-its-pod-was-made.md)
 - [A call had several bills](bugs/bug-a-call-had-several-bills.md)
 - [A crash left ten seconds of tokens unbilled](bugs/bug-a-crash-left-ten-seconds-of-tokens-unbilled.md)
+- [A crowd of long offers pushed each other out](bugs/bug-a-crowd-of-long-offers-pushed-each-other-out.md)
 - [A cut tool call passed as whole if its markers could not be read](bugs/bug-a-cut-call-with-unread-markers-passed-as-whole.md)
 - [A request in a cut-off region was called expired](bugs/bug-a-cut-off-request-was-called-expired.md)
+- [kubectl drain took a pool's last engine](bugs/bug-a-drain-took-every-engine.md)
+- [A dropped or closed trio saved requests that were in no hole](bugs/bug-a-dropped-trio-saved-in-no-hole.md)
 - [One stream from abroad made its scheduler ping every scheduler of that region](bugs/bug-a-far-stream-pings-every-far-scheduler.md)
 - [A frozen scheduler billed a call that had timed out](bugs/bug-a-frozen-scheduler-billed-a-call-that-timed-out.md)
 - [A second settler's verdicts and copies changed bills once records had been dropped](bugs/bug-a-frozen-settlers-verdicts-were-counted-again.md)
@@ -1036,26 +1046,37 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A large hour could not be exported, and a smaller one paused streams](bugs/bug-a-large-hour-could-not-be-exported.md)
 - [A late resume got the ending of a request that was final as cancelled](bugs/bug-a-late-resume-completed-a-cancelled-request.md)
 - [A withdrawal that came after its verdict changed no bill](bugs/bug-a-late-withdrawal-changed-no-bill.md)
+- [A store leader that has just been deposed can deny a write](bugs/bug-a-leader-is-trusted-for-a-second.md) (**open**)
+- [A plan that was left hid a resume's cache hit](bugs/bug-a-left-plan-hid-a-resumes-cache-hit.md)
 - [Settling stopped for a minute when a region's only controller died](bugs/bug-a-lone-controllers-death-stopped-settling.md)
 - [A sound store node that was far behind was called damaged](bugs/bug-a-long-absent-node-is-called-damaged.md)
+- [A chat with images could not be counted if its text was over the window](bugs/bug-a-long-chat-with-images-could-not-be-counted.md)
 - [A long hole was forgotten](bugs/bug-a-long-hole-was-forgotten.md)
+- [A look-up watched for its verdict too late](bugs/bug-a-look-up-watched-for-its-verdict-too-late.md)
 - [A lost scheduler stopped `counted_through`](bugs/bug-a-lost-scheduler-stopped-counted-through.md)
 - [A missed batch waited for a holder that lacked it](bugs/bug-a-missed-batch-waited-for-a-holder-that-lacked-it.md)
+- [A model that was just published answered 503 for three seconds](bugs/bug-a-new-model-could-not-be-waited-for.md)
 - [A new region was retired with no hole](bugs/bug-a-new-region-was-retired-with-no-hole.md)
 - [A new settler stood still on a slow store](bugs/bug-a-new-settler-stood-still-on-a-slow-store.md)
 - [A stream that was made during a cold start kept a store node out for ever](bugs/bug-a-new-stream-keeps-a-node-out.md)
+- [A passthrough died with its pod while its client was away, even with the plugin](bugs/bug-a-passthrough-died-with-its-pod-while-its-client-was-away.md)
 - [A pod under notice drained until it was too late to exit](bugs/bug-a-pod-drains-until-too-late-to-exit.md)
 - [A pool with `max_pods = 0` kept its pod while a need relied on it](bugs/bug-a-pool-with-no-quota-kept-a-needed-pod.md)
 - [A recount left out long requests, and read the whole log](bugs/bug-a-recount-drops-long-requests.md)
 - [A recount tried every file in cold storage](bugs/bug-a-recount-tries-all-of-cold-storage.md)
 - [A restore succeeded though its bucket refused the latest keys](bugs/bug-a-refused-restore-succeeds.md)
+- [A reply did not wait for the only pod with the plugin to restart](bugs/bug-a-reply-did-not-wait-for-the-plugins-pod.md)
+- [A controller that restarted retired the only large pod](bugs/bug-a-restarted-controller-forgot-needs.md)
 - [A pod that had restarted passed for one that had stopped the attempt](bugs/bug-a-restarted-pod-passed-for-one-that-had-stopped-the-attempt.md)
 - [After a restore that lost a chunk of calls, their further tries were billed again](bugs/bug-a-restore-forgets-billed-calls.md)
 - [A restore left running clients with a binding that it had lost](bugs/bug-a-restore-lowers-the-revision-of-geos.md)
 - [Two kinds of restore lost bills and showed no hole](bugs/bug-a-restore-shows-no-hole.md)
 - [A restore that might lack a key's revocation exited with 0](bugs/bug-a-restore-without-its-keys-succeeds.md)
+- [A blocking resume with no deadline could not wait for its turn](bugs/bug-a-resume-with-no-deadline-could-not-wait.md)
+- [A resumed unstreamed call counted twice against its tenant's tokens a minute](bugs/bug-a-resumed-call-counted-twice-against-its-limit.md)
 - [A resumed reply ran past its stop](bugs/bug-a-resumed-reply-ran-past-its-stop.md)
 - [A retired trio's later requests were in no hole](bugs/bug-a-retired-trios-requests-were-in-no-hole.md)
+- [A roll left a store node unrolled after a few brief pauses](bugs/bug-a-roll-gives-up-on-the-store.md)
 - [A rollback forgot that a trio had stopped](bugs/bug-a-rollback-forgot-that-a-trio-had-stopped.md)
 - [A scheduler forgot what only lost disks had](bugs/bug-a-scheduler-forgot-what-only-lost-disks-had.md)
 - [A scheduler stayed on a dead trunk](bugs/bug-a-scheduler-stayed-on-a-dead-trunk.md)
@@ -1064,16 +1085,25 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A store node with a slow disk was given a partition's lead again and again](bugs/bug-a-slow-node-is-given-the-lead-again.md)
 - [A slow follower kept a new disk out](bugs/bug-a-slow-peer-keeps-a-new-disk-out.md)
 - [A store node restarted itself under load, though its disk was then found sound](bugs/bug-a-sound-store-node-restarts-under-load.md)
+- [A stalled attempt kept its successors from working](bugs/bug-a-stalled-attempt-kept-its-successors-from-working.md)
+- [A client that was short of CPU searched itself to a standstill](bugs/bug-a-starved-client-searched-itself-to-a-standstill.md)
+- [A scheduler kept a thread for each tenant](bugs/bug-a-thread-for-each-tenant.md)
+- [A call that our client had given up kept its tenant's place for a minute](bugs/bug-a-timed-out-call-kept-its-place.md)
 - [A timer outranked a withdrawal that was on its way](bugs/bug-a-timer-outranked-a-withdrawal.md)
 - [Verdicts waited for a trio that had left](bugs/bug-a-trio-that-had-left-was-awaited.md)
 - [The place that a model gave up for another's turn was rented for it again](bugs/bug-a-turn-was-rented-back-to-the-old-model.md)
+- [In a full fleet, a bound request stayed without a pod](bugs/bug-a-useless-pod-held-the-last-place.md)
 - [A whole tool call in plain JSON was reported as cut](bugs/bug-a-whole-json-call-is-called-cut.md)
 - [A woken relay dropped its own tokens](bugs/bug-a-woken-relay-dropped-its-own-tokens.md)
+- [A smaller pool that was added took the only large pod](bugs/bug-an-added-small-pool-took-the-large-pod.md)
+- [An engine's first grammar decided which schemas were enforced](bugs/bug-an-engines-first-grammar-decided-what-was-enforced.md)
+- [An export of usage paid for everyone's streams](bugs/bug-an-export-paid-for-everyones-streams.md)
 - [An upgrade could leave a hole from 1969](bugs/bug-an-upgrade-could-leave-a-hole-from-1969.md)
 - [The example for Azure's prices could print that of Windows](bugs/bug-azure-price-is-that-of-windows.md)
 - [A bound request never got a pod](bugs/bug-bound-request-got-no-pod.md)
 - [A bound tenant used one scheduler](bugs/bug-bound-tenant-uses-one-scheduler.md)
 - [A broken watch listed every Node and Pod each second](bugs/bug-broken-watch-listed-everything-each-second.md)
+- [The chart turned large numbers into floats](bugs/bug-chart-garbled-large-numbers.md)
 - [The chart had no upgrade for a pool with a flag of its own](bugs/bug-chart-has-no-upgrade-for-a-pools-flag.md)
 - [Claims were lost on a dead trunk](bugs/bug-claims-were-lost-on-a-dead-trunk.md)
 - [A client with no scheduler inside sent every prompt abroad](bugs/bug-client-with-no-scheduler-inside-sends-every-prompt.md)
@@ -1081,6 +1111,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A continued reply repeated its thinking budget's closing words](bugs/bug-continued-reply-repeats-its-closing-words.md)
 - [`counted_through` ran ahead of the rows](bugs/bug-counted-through-ran-ahead-of-the-rows.md)
 - [With vLLM's default flags, no cache hit was credited](bugs/bug-default-flags-credit-no-cache-hit.md) (**partly fixed**)
+- [Deferred work waited beside an idle pod of another kind](bugs/bug-deferred-work-waited-beside-another-kind.md)
 - [`drain` and `roll` refused for a bound tenant that could not call the pod's model](bugs/bug-drain-refused-for-a-model-that-the-tenant-lacks.md)
 - [`drain` and `roll` took the last node of a geography](bugs/bug-drain-took-a-geographys-last-node.md)
 - [`echo` garbled characters that span tokens, and `token_strs` were not vLLM's](bugs/bug-echo-garbled-characters-that-span-tokens.md)
@@ -1093,6 +1124,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A failed trial of seeds stopped all continuing](bugs/bug-failed-seed-trial-stops-all-continuing.md)
 - [A cloud whose starts failed got every order](bugs/bug-failing-cloud-kept-every-order.md)
 - [Far traffic grew with streams, and filled the links with packets](bugs/bug-far-traffic-grew-with-streams.md)
+- [Lowering `gates` left every region's cancelled requests in doubt](bugs/bug-fewer-gates-left-requests-in-doubt.md)
 - [A first token from abroad waited for two dials](bugs/bug-first-token-abroad-waited-for-two-dials.md)
 - [Five options were ignored](bugs/bug-five-options-were-ignored.md)
 - [An engine in bfloat16 passed for exact if its head was in float32](bugs/bug-float32-head-hides-bfloat16.md)
@@ -1105,31 +1137,46 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A region whose summaries were late made a large tenant look like a flood](bugs/bug-late-summaries-refuse-beside-idle-pods.md)
 - [A listed engine's agent was refused for having `--engine`, and told that it must have it](bugs/bug-listed-pod-is-told-that-it-must-have-engine.md)
 - [A logged exception could quote a request](bugs/bug-logged-exception-may-quote-a-request.md)
+- [Long prompts rented only one large pod, however many were refused](bugs/bug-long-prompts-rented-one-large-pod.md)
 - [A second lost boot, or a dead pod beside a dead scheduler, got no stand-in](bugs/bug-lost-machines-got-no-stand-in.md)
 - [Marks waited for a read of every mark](bugs/bug-marks-waited-for-a-read-of-every-mark.md)
 - [A model was started outside its regions](bugs/bug-model-started-outside-its-regions.md)
+- [A full fleet retired and started the same machine again and again](bugs/bug-needs-traded-one-place-for-ever.md)
+- [A tenant's new requests cancelled its streams that were about to resume](bugs/bug-new-requests-cancelled-streams-that-were-resuming.md)
 - [After seven months, no store node could restart](bugs/bug-no-store-node-restarts-after-seven-months.md)
 - [A pod under notice got no successor under `fixed`](bugs/bug-noticed-pod-got-no-successor.md)
 - [An older answer unbound a key](bugs/bug-older-answer-unbinds-a-key.md)
 - [On a link that loses packets, one connection capped a trunk](bugs/bug-one-connection-capped-a-trunk.md)
 - [One key in two headers went abroad](bugs/bug-one-key-in-two-headers-goes-abroad.md)
+- [One pod with no notice kept long replies in a reclaimed region](bugs/bug-one-staying-pod-kept-long-replies-in-a-reclaimed-region.md)
 - [An open call resumed outside its geos](bugs/bug-open-call-resumes-outside-its-geos.md)
 - [Lost pods were not replaced for open streams](bugs/bug-open-streams-were-no-demand.md)
+- [Passages of the manual failed as written](bugs/bug-passages-of-the-manual-failed.md)
 - [Three of eight pods on an Azure machine never read its notice](bugs/bug-pods-starve-at-azures-limit-on-polls.md)
 - [A pool passed its quota while a stop ran](bugs/bug-pool-passed-its-quota-during-a-stop.md)
 - [A probe made replies break their JSON schema](bugs/bug-probe-makes-schemas-be-ignored.md)
 - [A proxy's 404 counted as inside](bugs/bug-proxys-404-counts-as-inside.md)
+- [Resumes with images queued until their replies were lost](bugs/bug-resumes-with-images-queued-until-their-replies-were-lost.md)
+- [Retries kept a weak store jammed](bugs/bug-retries-kept-a-weak-store-jammed.md)
 - [Rival publications lost a binding](bugs/bug-rival-publications-lose-a-binding.md)
 - [A rollback ignored a new binding](bugs/bug-rollback-ignores-a-new-binding.md)
 - [Four faults of a large fleet's settlers](bugs/bug-settlers-outgrew-their-bounds.md)
+- [Engines with shelves on one machine could fill its shared memory together](bugs/bug-shelves-filled-shared-memory-together.md)
 - [Deadlines that could not be met bought prefill for nothing](bugs/bug-short-deadlines-bought-free-prefill.md)
 - [Short deadlines waited behind a crowd of resumes](bugs/bug-short-deadlines-waited-behind-a-crowd-of-resumes.md) (**partly fixed**)
+- [status did not say when a pod could not read its notices](bugs/bug-status-hid-unread-notices.md)
+- [Steady reclaims stopped engines from being rolled](bugs/bug-steady-reclaims-stopped-a-roll.md)
 - [Recorders that had stopped in order stopped every verdict](bugs/bug-stopped-recorders-stopped-every-verdict.md)
 - [A stray file beside the weights got every engine refused](bugs/bug-stray-file-refuses-an-engine.md)
 - [The dashboard and `status` said false things](bugs/bug-the-dashboard-said-false-things.md)
+- [The front forgot the text of a long reply](bugs/bug-the-front-forgot-the-text-of-long-replies.md)
 - [The longest try of a call was waived](bugs/bug-the-longest-try-of-a-call-was-waived.md)
 - [The pacer ended routes that it had itself stopped reading](bugs/bug-the-pacer-ends-a-route-that-it-does-not-read.md)
+- [The SDK slept through the deadline after a `429`](bugs/bug-the-sdk-slept-through-the-deadline.md)
+- [Our client ignored the SDK's `data_residency`](bugs/bug-the-sdks-data-residency-was-ignored.md)
+- [The roll from 0.4.0 restarted a bound tenant's only pod](bugs/bug-the-upgrading-roll-took-a-geos-last-pod.md)
 - [Thousands of orders stopped the controller](bugs/bug-thousands-of-orders-stopped-the-controller.md)
+- [Two store disks that are rolled back, and a third that is damaged, can deny confirmed writes](bugs/bug-three-bad-disks-deny-writes.md)
 - [The trial of seeds passed by luck](bugs/bug-trial-of-seeds-passes-by-luck.md)
 - [Two resumes that were open at once both completed, with other tokens](bugs/bug-two-open-resumes-both-completed.md)
 - [Two different replies shared one branch](bugs/bug-two-replies-shared-one-branch.md)
