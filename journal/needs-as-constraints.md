@@ -10,7 +10,7 @@ With pools, models and geographies, plain use left requests with no pod for good
 
 The oracle imports nothing from the product. It searches every fleet that can be reached by renting, replacing or changing one pod at a time, without taking a pod that some want relies on. If one of those serves everybody, the controller must get there.
 
-The controller of 0.4.0 fails 19 of the first 60 seeds: 11 as `unordered`, 4 as `quota`, 2 as `barred`, 1 as `unreplaced`, and 1 for a false `context_length_exceeded`. This one passed 460 of 462. One of the two failures is mended, and the other is under "What is left". Thousands have not been run. A seed takes about 1.3 CPU-seconds.
+The controller of 0.4.0 fails 19 of the first 60 seeds: 11 as `unordered`, 4 as `quota`, 2 as `barred`, 1 as `unreplaced`, and 1 for a false `context_length_exceeded`. This one passed 460 of 462. Both failures are mended. With the checks of who waits, seeds 0 to 1,320 were run, on three neighbouring commits, and only 1132 fails. A seed takes about 1.3 CPU-seconds, most of it in the idle timers of real schedulers and gates, so 5,000 have not been run.
 
 What it does not check:
 
@@ -57,10 +57,13 @@ Three new days of an hour, in the fluid model, at 0.4.0 and now. The first row i
 | Eight models, 8502 | 3,220 and 3,220 | 97.2% and 97.2% |
 | Eight models, 8503 | 3,498 and 3,529 (0.9% more) | 85.5% and 85.5% |
 
+After the later fixes, seeds 8701 to 8703 gave the same dollars and worst minutes as 0.4.0, with one model and with eight.
+
 Those days have no bound tenant and one size of memory, so a need seldom binds. Where one does, it costs its pod for five minutes after its last request. The request-level simulator was not run on them.
 
 ## What is left
 
+- In a fleet of one pod, a rare model never has its turn while the other is asked for (seed 1132). The dealer leaves it out, and a need that is left out claims no turn.
 - A need starves if its turn would take two steps, one of which costs its own model its only pod, as on seed 609.
 - Turns inside a geography go by the time waited, and not by deadline. Beginning a turn only while a request waits changed nothing on eight seeds without faults, which served 72 of 91 patient requests either way.
 - A pod that a need relies on stays in a dear pool until the dealer happens to give its model another.

@@ -9,7 +9,7 @@ from lanternfall.protocol import needs as rule
 from lanternfall_lab.fuzz.needs import run
 from lanternfall_lab.fuzz.needs.oracle import Machine, Place, Want, can_all_be_met
 from lanternfall_lab.fuzz.needs.run import run_needs_seed
-from tests.known_issues import known_issue
+from tests.known_issues import failing, known_issue
 
 LARGE, SMALL = Place("eu", "large", 9000, 1, 2), Place("eu", "small", 4000, 2, 2)
 LONG, OTHER = Want("chat", frozenset({"eu"}), 5000), Want("coder", frozenset({"eu"}))
@@ -20,7 +20,7 @@ def test_every_kind_of_request_gets_a_pod(seed):
     assert run_needs_seed(seed).breaches == []
 
 
-@pytest.mark.parametrize("seed", [372, 609])
+@pytest.mark.parametrize("seed", [372, 609, failing(1132)])
 def test_requests_that_cannot_all_have_pods_get_their_turns(seed, monkeypatch):
     monkeypatch.setattr(run, "_PATIENT_SHARE", 1.0)
     assert run_needs_seed(seed).breaches == []
