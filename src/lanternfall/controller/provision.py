@@ -207,8 +207,13 @@ class Provisioner:
                 if pod.role == "decode" and pod.phase != "leaving" and self._cover.serves(owed, pod):
                     continue
                 makes_room = pod.pool == source.pool or (takes_any and not pod.pool.is_reserved)
-                if self._can_change(pod, source) or (makes_room and source.in_stock):
+                if self._can_change(pod, source) or (makes_room and source.in_stock and self._may_end(pod)):
                     yield pod, source
+
+    def _may_end(self, pod: Rented) -> bool:
+        """A reserved pod is started anew only for another model, and only if that is how models are changed."""
+        is_for_its_model = pod.role == "decode" and not self._changes_in_place
+        return not pod.pool.is_reserved or pod.phase == "leaving" or is_for_its_model
 
     def _can_change(self, pod: Rented, source: Source) -> bool:
         is_fit = pod.role == "decode" and pod.phase == "serving" and pod.takes_work

@@ -109,6 +109,11 @@ def test_the_streams_of_a_cut_off_region_with_a_slow_pod_end_in_time():
     assert run_seed(9002465).breaches == []
 
 
+@pytest.mark.parametrize("seed", [731_000_086, 731_000_122])
+def test_no_reserved_pod_is_retired_to_make_way_for_a_need(seed):
+    assert run_seed(seed).breaches == []
+
+
 def test_no_prefill_is_kept_after_every_request_has_ended():
     assert run_seed(12000886).breaches == []
 
