@@ -63,9 +63,10 @@ def places_for(control):
 
 
 async def test_a_ttl_that_no_cache_keeps_to_is_refused_and_a_plain_mark_is_not(site):
-    for path, fields, place in places_for({"cache_control": {"type": "ephemeral", "ttl": "5m"}}):
+    for path, fields, place in places_for({"cache_control": {"type": "ephemeral", "ttl": "1h"}}):
         assert await refused_field(site, path, fields) == f"{place}cache_control.ttl"
-    for path, fields, _ in places_for({"cache_control": {"type": "ephemeral", "ttl": None}}):
+    defaults = ({"cache_control": {"type": "ephemeral", "ttl": ttl}} for ttl in (None, "5m"))
+    for path, fields, _ in (place for control in defaults for place in places_for(control)):
         assert await refused_field(site, path, fields) is None
 
 

@@ -18,6 +18,7 @@ Fields = dict[str, Any]  # A JSON object.
 MAX_FRACTIONS, _EXTREME_FRACTIONS = 65_536, 64
 _NEVER_READ = ("user", "metadata", "client_metadata", "safety_identifier", "session_id", "prompt_cache_key")
 NO_CACHE_LIFETIME = "a prefix stays cached until its room is needed, however long that is"
+_DEFAULT_TTL = "5m"  # It asks for no more than a `cache_control` with none.
 _HOLDING_BLOCKS = ("system", "tools", "messages", "input", "content", "source", "output")
 
 
@@ -54,7 +55,8 @@ def _refuse_cache_lifetimes(fields: Fields) -> None:
         if isinstance(value, list):
             left += [(f"{place}[{index}]", each) for index, each in enumerate(value) if type(each) is dict]
         elif isinstance(value, dict):
-            if isinstance(control := value.get("cache_control"), dict) and control.get("ttl") is not None:
+            control = value.get("cache_control")
+            if isinstance(control, dict) and control.get("ttl") not in (None, _DEFAULT_TTL):
                 raise unsupported(f"{place}.cache_control.ttl"[1:][:200], NO_CACHE_LIFETIME)
             names = [name for name in _HOLDING_BLOCKS if name in value and not (place and name == "input")]
             left += [(f"{place}.{name}", value[name]) for name in names]
