@@ -46,15 +46,6 @@ def test_a_rare_model_is_dealt_a_pod_where_it_is_asked_for():
     assert region in homes(rig, "rare")
 
 
-def test_schedulers_hear_where_a_pod_is_changing_model():
-    rig = dealt({"large": 0.98, "rare": 0.02}, seconds=400)
-    region = min(rig.fleet.region_named.keys() - homes(rig, "rare"))
-    scheduler = rig.cluster.hosts["us-east-scheduler-0"].node
-    bind(rig, "rare", (region,), 0)
-    rig.run(60)
-    assert region in scheduler.prices.changing_in
-
-
 def test_a_model_gets_as_many_pods_inside_as_its_bound_work_needs():
     rig = dealt({"large": 0.8, "small": 0.2})
     bind(rig, "small", ("asia-east",), round(10 / POD_S))

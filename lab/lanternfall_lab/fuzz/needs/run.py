@@ -40,7 +40,7 @@ from lanternfall_lab.fuzz.needs.oracle import (
     could_have_a_turn,
     has_room,
 )
-from lanternfall_lab.fuzz.needs.site import TIMEOUTS, VirtualSite
+from lanternfall_lab.fuzz.needs.site import VirtualSite
 from lanternfall_lab.fuzz.run import HUNG_CPU_S, SeedReport, cpu_limit
 from lanternfall_lab.fuzz.stage import Stage
 from lanternfall_lab.fuzz.traffic import Ask, words
@@ -144,8 +144,7 @@ class _Trial:
             if now_s > _CALM_S and (self._is_content() or self._is_fixed or self._is_rightly_short()):
                 self._report.seen["all served" if self._is_content() else "too few pods"] += 1
                 break
-            # A machine that died as it booted keeps its place until `boot_timeout_s`.
-            overtime_s = now_s - _LAST_S - TIMEOUTS.boot_s * bool(self._lost_boots)
+            overtime_s = now_s - _LAST_S
             if overtime_s > 0 and self._could_be_content():
                 self._breach(f"unmet: {self._wants()} on {self._machines(is_open=True)}")
             elif overtime_s > _TURNS_S:
