@@ -607,14 +607,14 @@ async def test_an_unfinished_try_waits_for_a_completion_that_has_no_receipt(
     assert waived_tries(rig) == ({REF.id: False} if is_withdrawn else {REF.id: True, later.id: False})
 
 
-async def test_the_first_try_is_billed_though_its_receipt_was_lost(rig):
+async def test_a_first_try_with_no_receipt_takes_no_bill_from_one_that_was_sent(rig):
     await rig.ship(replace(UNSENT, call=CALL), ended(NEXT, call=CALL, at_ms=NOON_MS + 5000))
     await restart(rig)
     for at_ms in NOON_MS + 6000, DEADLINE_MS:
         await rig.mark(at_ms)
         await rig.settle()
     assert await billed(rig) == [(1, 100, 10, 1)]
-    assert await corrected_bills(rig) == {REF.id: 10}
+    assert await corrected_bills(rig) == {NEXT.id: 10}
 
 
 @pytest.mark.parametrize("is_unsent", [False, True])

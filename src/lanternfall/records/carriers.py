@@ -46,7 +46,12 @@ class Carrier(Struct, frozen=True, array_like=True, gc=False):
     def outdoes(self, other: "Carrier") -> bool:
         if self.completed_ms == other.completed_ms == FOREVER_MS:
             return self.completion_tokens > other.completion_tokens
-        return self.completed_ms < other.completed_ms
+        return self._place < other._place
+
+    @property
+    def _place(self) -> tuple[bool, bool, int]:
+        """A waived completion that is in doubt may never have been sent, so it takes no other completion's bill."""
+        return self.completed_ms == FOREVER_MS, self.is_in_doubt and not self.is_billed, self.completed_ms
 
     def overcharge(self, tenant: str, times: int, listed_ms: int) -> Overcharge:
         numbers = tuple(times * each for each in whole_bill(self))

@@ -200,7 +200,11 @@ def _right_try(purchase: Purchase, tries: list[Answer], corrections: Collection[
     if any(final.get("waived") and not _completions_s(final) for final in billed):
         yield f"a correction bills a try that did not complete: {names}"
     if completed := [final for final in tries if is_billed_as_completed(final)]:
-        first_by_s = min(max(_completions_s(final)) for final in completed)
+        unproven = [final for final in completed if final.get("waived") and final.get("usage_in_doubt")]
+        proven = [final for final in completed if final not in unproven]
+        if any(final in unproven for final in billed) and not all(final.get("waived") for final in proven):
+            yield f"a correction bills a try that may never have been sent: {names}"
+        first_by_s = min(max(_completions_s(final)) for final in proven or completed)
         if not any(final in completed and min(_completions_s(final)) <= first_by_s for final in billed):
             yield f"the first try to complete is not among the billed: {names}"
     # A completion earns the waiver even if the client then went on with another branch of that request.
