@@ -1066,6 +1066,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A recount tried every file in cold storage](bugs/bug-a-recount-tries-all-of-cold-storage.md)
 - [A restore succeeded though its bucket refused the latest keys](bugs/bug-a-refused-restore-succeeds.md)
 - [A reply did not wait for the only pod with the plugin to restart](bugs/bug-a-reply-did-not-wait-for-the-plugins-pod.md)
+- [A reserved pod was retired to make way for a need](bugs/bug-a-reserved-pod-made-way-for-a-need.md)
 - [A controller that restarted retired the only large pod](bugs/bug-a-restarted-controller-forgot-needs.md)
 - [A pod that had restarted passed for one that had stopped the attempt](bugs/bug-a-restarted-pod-passed-for-one-that-had-stopped-the-attempt.md)
 - [After a restore that lost a chunk of calls, their further tries were billed again](bugs/bug-a-restore-forgets-billed-calls.md)

@@ -742,4 +742,10 @@ Models that wrote none of the changes read most of the changed tests. What they 
 - `test_departures.py` kills a scheduler that it used to stop, since a stopped one now closes its trio. `test_retired_trios.py` forces a precondition that held by luck.
 - `test_usage.py` expects a hole after a retirement. `test_expiry.py` has marks 30 s later. `test_full_log.py` fills the log through the recorders' own limit.
 - `test_excused_cases.py` lost the expected failure of a regrouping, whose seed now passes with no fix.
-- **No second reader:** the campaign through the API allows a second bill for an unfinished try that is longer, and arrived after the first one's deadline. That is an excuse for a known issue. `test_random_faults.py` now expects a restore to fail exactly when it names a gap in `control`.
+- The campaign through the API requires one bill for each call once corrections are added. The rows alone may still bill a longer try that began after the first one's deadline. Its rule for a first try with no receipt was changed as a second reader asked, and that change had no reader of its own. A liar that itself stopped its reply may get a mismatch.
+- The campaign of needs counts a failed start against its quota until its `stop` ends. Its new check `starved` asks only for turns of one step, and an expected failure shows two.
+- The store's audit goes on after any restore that says "all else was restored", so it cannot see a sound restore being refused. It still demands every owed write.
+- Gates that signals stop, and that are then dropped, now leave a hole. Only drained ones keep the assertion that there is none.
+- The cap of eight kept attempts went with its two tests, so a tenant with no limits is bounded only by its fair share.
+- The test of a long word's memory runs in a process of its own, after it failed once in a shared one. The cause is inferred. The real test of default flags has roomy objectives.
+- The test that most bound requests are served was moved out of the faults, after one seed fell from 14 of 20 to 5 by an unrelated change. A second reader found that less strict, and it is back. Its figures still swing with any change.

@@ -30,7 +30,7 @@ from lanternfall.cluster.store.recount import LogCopy
 from lanternfall.cluster.store.replicas import keep_s_of
 from lanternfall.cluster.store.restored_log import Copies, Disagreement, LogRestore, Restored
 from lanternfall.cluster.store.restored_usage import ALL_TIME, UsageRestore
-from lanternfall.cluster.store.sources import Config, DiskSource, Source, part_of
+from lanternfall.cluster.store.sources import Config, DiskSource, Source, TableCopy, part_of
 from lanternfall.cluster.tenants.table import TENANTS_TABLE
 from lanternfall.config.directory import RESTORES
 from lanternfall.config.errors import InputError
@@ -244,16 +244,23 @@ class Merge:
         # A logged number also counts the writes that were refused, so it is only an upper bound.
         return max(result.last, min(writes[0].seq - 1, self._end(result.stream))), writes
 
+    def _open_ended(self, copies: list[TableCopy]) -> list[str]:
+        """Returns the sources that may have lost a table's last writes. A node's files are later than its archive."""
+        named = list(zip(self._sources, copies, strict=True))
+        disks = [(source, copy) for source, copy in named if isinstance(source, DiskSource)]
+        labels = []
+        for source, copy in named:
+            own = [each for each, _ in disks if Path(source.label).is_relative_to(each.root)]
+            if copy.may_lack_its_end and not own:
+                labels.append(source.label)
+            elif copy.messages and not any(on_disk.messages for _, on_disk in disks):
+                labels += [each.label for each in own if not each.is_half_made]
+        return labels
+
     def _merge_table(self, table: str, config: Config) -> Restored:
         result, keys = Restored(table, is_table=True), dict[str, Message]()
         copies = [source.table(table) for source in self._sources]
-        # A node's own files are later than its archive.
-        roots = [each.root for each in self._sources if isinstance(each, DiskSource)]
-        result.open_ended = [
-            source.label
-            for source, copy in zip(self._sources, copies, strict=True)
-            if copy.may_lack_its_end and not any(map(Path(source.label).is_relative_to, roots))
-        ]
+        result.open_ended = self._open_ended(copies)
         found = Copies(self._sources, table)
         for rank, copy in enumerate(copies):
             for message in copy.messages:

@@ -273,7 +273,10 @@ def test_with_no_manifest_all_is_restored_but_the_keys_are_in_doubt(bucket, disk
     fill(bucket)
     bucket.statuses["id/manifest"] = status
     del bucket.objects[f"id/control/{Span(3, 3).name}"]
-    assert "no readable manifest, and may have lost its last writes to `control`" in disk.fail_to_restore()
+    assert (
+        "lacks its manifest or that table's files, and may have lost its last writes to `control`"
+        in disk.fail_to_restore()
+    )
     assert disk.numbers() == list(range(1, LAST + 1)) and "control.key" in disk.subjects()
 
 
