@@ -245,7 +245,7 @@ class Merge:
         return max(result.last, min(writes[0].seq - 1, self._end(result.stream))), writes
 
     def _open_ended(self, copies: list[TableCopy]) -> list[str]:
-        """Returns the sources that may have lost a table's last writes. A node's files are later than its archive."""
+        """Returns the sources that may lack a table's last writes. A node's files are later than its archive."""
         named = list(zip(self._sources, copies, strict=True))
         disks = [(source, copy) for source, copy in named if isinstance(source, DiskSource)]
         labels = []
