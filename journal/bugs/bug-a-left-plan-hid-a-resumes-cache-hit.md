@@ -6,6 +6,8 @@
 
 **Fix.** Only the plan that made the token must be confirmed. The earlier ones cap it with what they quoted.
 
-**Test.** `test_a_resume_knows_its_hit_though_the_attempt_that_was_left_had_waited_for_a_prefix` in `tests/api/test_cache_hits.py`.
+The next run of CI found the other half. A resume went on with such an attempt, and its pod told it the hit. It had no plan of its own to correct, so it dropped that, and the final answer's transport stayed `unknown` too. It now records the hit in the plan's outline, where look-ups and settlers find it.
+
+**Test.** `tests/api/test_claimed_hits.py`, and `test_a_resume_knows_its_hit_though_the_attempt_that_was_left_had_waited_for_a_prefix` in `tests/api/test_cache_hits.py`.
 
 **Cost.** If the awaited prefix never came, and the first attempt computed it before it was left, the resume is credited with it. A settler of 0.4.0 still bills such a hit as unknown.

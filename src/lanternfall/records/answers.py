@@ -8,6 +8,7 @@ from msgspec.structs import asdict, replace
 
 from lanternfall.protocol.placement import Placement
 from lanternfall.records.facts import Fact, Plan, RequestRef, decode_facts
+from lanternfall.records.outcome import confirmed_hit
 from lanternfall.records.verdicts import Verdict
 
 Answer = dict[str, Any]
@@ -80,7 +81,10 @@ def _plans(legs: Sequence[Fact], deciding: Fact | None, cached_tokens: int | Non
     chosen = latest if _is_whole(latest) else next(outlined, None)
     # The hit that is reported is the first prefill's, so it says nothing of a later plan.
     is_first = chosen and len(whole) == 1 and not chosen.number
-    plan = chosen and _measured(_placement(chosen), cached_tokens if is_first else None, latest)
+    hit = cached_tokens if is_first else None
+    if hit is None and chosen and chosen.awaits_prefix:
+        hit = confirmed_hit(chosen, legs)
+    plan = chosen and _measured(_placement(chosen), hit, latest)
     if plan and chosen is not latest and not _agrees(plan, latest):
         chosen = plan = None  # It turned out otherwise, and only the outline says how.
     return {

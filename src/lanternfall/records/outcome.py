@@ -11,7 +11,7 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.records.facts import SCHEDULER_LOST, Fact, Resumes
+from lanternfall.records.facts import SCHEDULER_LOST, Fact, Plan, Resumes
 from lanternfall.records.log import is_page_of
 from lanternfall.records.marks import run_name
 
@@ -199,14 +199,19 @@ def cache_hit(deciding: Fact, legs: tuple[Fact, ...]) -> int | None:
         plan for leg in legs for plan in leg.plans if plan.predicted_s is not None and plan.at_ms <= made_ms
     ]
     is_traced = not legs[0].leg and not all(leg.start_position for leg in legs[1:])
-    # An earlier plan's hit only caps that of the last, so it need not have come true.
-    if (
-        not is_traced
-        or any(plan.estimated for plan in plans)
-        or any(plan.awaits_prefix for plan in plans[-1:])
-    ):
+    if not (is_traced and plans) or any(plan.estimated for plan in plans):
         return None
-    return min((plan.cached_tokens or 0 for plan in plans), default=None)
+    # An earlier plan's hit only caps that of the last, so it need not have come true.
+    *earlier, last = plans
+    hit = confirmed_hit(last, legs) if last.awaits_prefix else last.cached_tokens or 0
+    return None if hit is None else min([hit, *(plan.cached_tokens or 0 for plan in earlier)])
+
+
+def confirmed_hit(plan: Plan, legs: Iterable[Fact]) -> int | None:
+    """Returns what its pod told a resume that went on with that plan's attempt, which has only its outline."""
+    outlines = (each for leg in legs for each in leg.plans if each.predicted_s is None)
+    own = (each for each in outlines if (each.number, each.decode_pod) == (plan.number, plan.decode_pod))
+    return next((each.cached_tokens for each in own if each.cached_tokens is not None), None)
 
 
 def _last_try(legs: list[Fact]) -> Fact:

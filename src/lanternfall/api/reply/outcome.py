@@ -156,6 +156,10 @@ class Outcome:
             self._is_hit_fixed = False
         if self.plans:
             self._correct_plan(self.plans[-1][1].with_cache_hit(cached_tokens))
+        elif self._inherited:  # The leg that made this plan may have ended before its pod knew.
+            self._inherited = self._stored_plans = (
+                replace(self._inherited[-1], cached_tokens=cached_tokens),
+            )
 
     def note_recomputed(self) -> None:
         if self.plans and self.plans[-1][1].is_disaggregated:
