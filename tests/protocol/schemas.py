@@ -18,7 +18,7 @@ cluster.local.reload:Release cluster.local.supervisor:Fault cluster.local.superv
 cluster.manifest:BootstrapConfig cluster.manifest:ClusterManifest cluster.store.archive.parquet:Summary
 cluster.store.disk:_Seal cluster.store.eras:Notes cluster.store.peers:PeerStatus cluster.store.reports:Report
 config.settings:Settings config.settings:SettingsStatus config.tenant_records:TenantRecord
-controller.controller:State protocol.cells:RelayedLoad records.answers:Answer records.facts:Fact
+controller.controller:State records.answers:Answer records.facts:Fact
 records.marking:_OnDisk records.marks:Mark records.checkpoint:Checkpoint records.traces:Traces records.usage:_Totals
 records.usage:Counts records.verdicts:Verdict runtime.connection:_Hello runtime.members:MemberRecord
 api.observe.stats:StatsQuery api.observe.stats:StatsSnapshot engine.remote.shares:Claim

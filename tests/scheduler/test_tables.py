@@ -1,4 +1,4 @@
-"""Digests and summaries carry only what has changed, cross a link once for a cell, and suit release 0.3.1 too."""
+"""Digests and summaries carry only what has changed, and cross a link once for a cell."""
 
 from collections import Counter
 from math import inf, nan
@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import astuple, replace
 
 from lanternfall.protocol.cells import CellDigest
-from lanternfall.protocol.control import Follow, KeyChanges, Load, PassedOnSummary, Summary
+from lanternfall.protocol.control import KeyChanges, Load, PassedOnSummary, Summary
 from lanternfall.protocol.pod_rows import ROW_BYTES, pack_row, unpack_row
 from lanternfall.scheduler.cells.subscription import Subscription
 from lanternfall.scheduler.cells.tables import TableWriter
@@ -77,21 +77,6 @@ def test_no_follower_loses_sight_of_another_region_with_its_watcher(fault):
         assert all(scheduler(rig, number).fleet_state.regions["r1"].pods for number in range(1, 6))
     hearers = {to for _, to, each in messages(rig, 1) if type(each) is Summary and to.startswith("r0")}
     assert hearers == {"r0-scheduler-1", "r0-scheduler-2"}
-
-
-def test_schedulers_that_ask_as_release_0_3_1_does_get_whole_loads_and_are_understood():
-    rig = regions()
-    rig.tamper = lambda sender, to, message: (
-        Follow(*astuple(message)[:3]) if type(message) is Follow else message
-    )
-    rig.run_for(2)
-    usual, sent = rig.tamper, []
-    rig.tamper = lambda sender, to, message: sent.append(message) or usual(sender, to, message)
-    rig.faults.strike("r0-pod-1", Pause(for_s=inf))
-    rig.run_for(3)
-    news = [each for each in sent if type(each) in (CellDigest, Summary)]
-    assert {(each.table, len(each.loads) > 4) for each in news} == {(None, True)}
-    assert seen(rig) == {PODS // 2 - 1 + 6}
 
 
 def test_a_models_pods_are_ranked_at_each_tick_only_while_it_has_requests(monkeypatch):

@@ -7,14 +7,13 @@ different fleet files still agree. See journal/cells.md.
 """
 
 from collections.abc import Iterable
-from typing import Annotated
 from zlib import crc32
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import Struct
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.control import KeyChanges, Load, PodTable, Status
+from lanternfall.protocol.control import KeyChanges, PodTable, Status
 from lanternfall.protocol.message import Amount, Id, Message, Quantity
 from lanternfall.protocol.node import Member
 from lanternfall.protocol.sizing import Usage
@@ -79,12 +78,6 @@ class ReportVia(Message, tag="ReportVia"):
     heard: Id = 0  # With none: the number of the last status that the sender has. It wants the later ones.
 
 
-class RelayedLoad(Struct, frozen=True, array_like=True, gc=False):
-    load: Load
-    role: Annotated[int, Meta(ge=1, le=4)]  # Its `CurrentRole`, which only its own cell can work out.
-    age_s: Quantity
-
-
 class Room(Struct, frozen=True, array_like=True):
     """Where a cell has room for one model's work. Pods are given by their places in the digest."""
 
@@ -98,9 +91,9 @@ class CellDigest(Message, tag="CellDigest"):
 
     number: Id
     cell: Amount
-    pods: list[str]  # This and the next two are in place of `table`, for a follower that does not read one.
-    stamps: list[Id]  # A pod's stamp changes when its load must be read at once, as when it closes.
-    loads: list[bytes]  # Each is a packed `RelayedLoad`.
+    pods: list[str]  # This and the next two are empty, and only keep the later fields in their places.
+    stamps: list[Id]
+    loads: list[bytes]
     changes: list[KeyChanges]
     rooms: dict[str, Room]  # By model.
     decoders: Amount
@@ -114,20 +107,7 @@ class MissedKeys(Message, tag="MissedKeys"):
     changes: bytes
 
 
-_LOADS = msgspec.msgpack.Decoder(RelayedLoad)
 _KEYS = msgspec.msgpack.Decoder(list[KeyChanges])
-
-
-def pack_load(load: Load, role: int, age_s: float) -> bytes:
-    return msgspec.msgpack.encode((load, role, max(age_s, 0.0)))
-
-
-def unpack_load(packed: bytes) -> RelayedLoad | None:
-    """Returns None if it is malformed."""
-    try:
-        return _LOADS.decode(packed)
-    except (ValueError, RecursionError):
-        return None
 
 
 def unpack_keys(packed: bytes) -> list[KeyChanges]:

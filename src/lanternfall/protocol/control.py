@@ -106,7 +106,7 @@ class Follow(Message, tag="Follow"):
     if_over: tuple[int, int] | None = None  # Only if they would show more decoders than that, or else pods.
     missed_s: Quantity = 0.0  # Since the last message that it has from there was sent.
     incarnation: Id = 0
-    reads_tables: bool = False
+    reads_tables: bool = True  # Release 0.4.0 sends a table only if this is set.
     wants_whole: bool = False  # It cannot build on the last `PodTable`.
     # The regions whose key changes it wants in digests: its own, and those that it sends summaries to. Or all.
     keys_for: tuple[str, ...] | None = None
@@ -140,7 +140,7 @@ class Unshown(Struct, frozen=True, array_like=True):
 
 class Summary(Message, tag="Summary"):
     number: Id
-    loads: list[Load]  # In place of `table`, for a follower that does not read one.
+    loads: list[Load]  # Empty. It only keeps the later fields in their places.
     changes: list[KeyChanges]
     links: list[LinkState]  # That region's outbound links.
     unshown: Unshown | None = None

@@ -35,11 +35,11 @@ from lanternfall.protocol.control import (
 )
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, starting_model, starting_nodes
+from lanternfall.protocol.pod_rows import pack_row
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
 from lanternfall.protocol.versions import message_decoder
 from lanternfall.scheduler.cells.regions import MIN_SHOWN_PODS
 from lanternfall.scheduler.cells.siblings import ticks_per_digest
-from lanternfall.scheduler.cells.tables import whole_table
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall.scheduler.state.decode_pool import CurrentRole
 from lanternfall_lab.native.clock import Clock
@@ -85,16 +85,17 @@ class _PlayedFleet:
             sender, summary = f"{region}-scheduler-0", self._summary(tick, region)
             yield (sender, summary) if is_watcher else (watcher, PassedOnSummary(sender, summary))
         if not tick % 5:
-            follow = Follow(reads_tables=True)
+            follow = Follow()
             for cell in range(1, len(cells)):  # About half pass on keys to another region.
-                follow = Follow(reads_tables=True, keys_for=(self._here, *remote[cell // 2 :][: cell % 2]))
+                follow = Follow(keys_for=(self._here, *remote[cell // 2 :][: cell % 2]))
                 yield f"{self._here}-scheduler-{cell}", follow
             yield from ((f"{region}-scheduler-0", follow) for region in remote[: 2 - is_watcher])
 
     def _table(self, source: object, tick: int, loads: list[Load]) -> tuple[int, PodTable]:
         """Gives a message's number and table. One pod is news in every tenth, and the first few are whole."""
         self._numbers[source] += 1
-        whole = whole_table([(load, 0.1, CurrentRole.PREFILL) for load in loads])
+        rows = b"".join([pack_row(load, 0.1, CurrentRole.PREFILL) for load in loads])
+        whole = PodTable([load.pod for load in loads], loads, rows)
         news = [self._rng.choice(loads)] * (self._rng.random() < 0.1)
         return self._numbers[source], whole if tick < _WARM_UP_TICKS else PodTable(None, news, whole.rows)
 

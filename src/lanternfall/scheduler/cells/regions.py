@@ -16,7 +16,7 @@ from lanternfall.protocol.pod_rows import ROW_BYTES, unpack_row
 from lanternfall.scheduler.cells.relay import Relay
 from lanternfall.scheduler.cells.siblings import PodEvents, by_model, extent_of
 from lanternfall.scheduler.cells.subscription import SILENT_S, Extent, Subscription
-from lanternfall.scheduler.cells.tables import TableReader, TableWriter, whole_table
+from lanternfall.scheduler.cells.tables import TableReader, TableWriter
 from lanternfall.scheduler.cells.working_set import WorkingSet
 from lanternfall.scheduler.state.fleet_state import FleetState
 from lanternfall.scheduler.state.pods import Knowledge, PodState, RestOfRegion
@@ -94,12 +94,11 @@ class RemoteRegions:
         """
         fleet_state = self._fleet_state
         now_s = self._node.io.now_s()
-        unshown = summary.unshown
-        table = summary.table or whole_table([(load, 0.0, 0) for load in summary.loads])
-        decoders = summary.decoders if summary.table else sum([load.decodes for load in summary.loads])
-        extent = unshown.extent if unshown else (decoders, len(table.rows) // ROW_BYTES)
-        remote = self._remotes.get(region)
-        if not (remote and remote.subscription.accepts(sender, summary.number, extent, table, age_s)):
+        unshown, table, remote = summary.unshown, summary.table, self._remotes.get(region)
+        if not (remote and table):
+            return False
+        extent = unshown.extent if unshown else (summary.decoders, len(table.rows) // ROW_BYTES)
+        if not remote.subscription.accepts(sender, summary.number, extent, table, age_s):
             return False
         pods = self._read(region, remote.subscription.table, now_s)
         pods += [pod for pod in reporting if pod.up and pod.heard_s != now_s]
@@ -215,10 +214,7 @@ class SummaryPublisher:
                 changes = _that_fit(keys.get(member.region, []))
                 unshown = self._unshown(extent, self._shown, changes) if extent else None
                 sent_s = None if follow.asked_s is None else follow.asked_s + self._io.now_s() - came_s
-                if follow.reads_tables:
-                    self._io.send(name, Summary(number, [], changes, links, unshown, table, decoders, sent_s))
-                else:
-                    self._io.send(name, Summary(number, loads, changes, links, unshown))
+                self._io.send(name, Summary(number, [], changes, links, unshown, table, decoders, sent_s))
 
     def _top_up(self, own: list[PodState], borrowed: list[PodState]) -> list[PodState]:
         """Adds pods for each model of which this cell has few. Each cell starts at a different one."""

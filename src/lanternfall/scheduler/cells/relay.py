@@ -6,7 +6,7 @@ in batches. A follower that gets a status both ways tells the pod to leave it ou
 Nobody is elected. A scheduler relays to those whose names follow its own, unless it is being relayed to itself. Two
 may do so at once, which is harmless, since statuses are numbered. And whenever a follower has a doubt, it asks the
 pod to report to it directly: if a status is overdue, or the pod's tokens have stopped coming. So a watcher that is
-dead, frozen, cut off or of an older release costs only the saving.
+dead, frozen or cut off costs only the saving.
 """
 
 from collections.abc import Callable

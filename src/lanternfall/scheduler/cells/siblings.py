@@ -8,19 +8,16 @@ looks at its pod. So a pod of another cell costs a small part of what a pod that
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
-from hashlib import blake2b
-from math import log2
 
 import msgspec
 from msgspec.structs import replace
 
-from lanternfall.protocol.cells import CellDigest, MissedKeys, Room, pack_load, unpack_keys, unpack_load
+from lanternfall.protocol.cells import CellDigest, MissedKeys, Room, unpack_keys
 from lanternfall.protocol.control import Follow, KeyChanges, Load, PodTable
 from lanternfall.protocol.node import POD_ROLES, Member, NodeIO
 from lanternfall.protocol.pod_rows import ROW_BYTES, unpack_row
 from lanternfall.scheduler.cells.subscription import FOLLOW_INTERVAL_S, SILENT_S, Extent, Subscription
-from lanternfall.scheduler.cells.tables import TableWriter, whole_table
-from lanternfall.scheduler.state.decode_pool import CurrentRole
+from lanternfall.scheduler.cells.tables import TableWriter
 from lanternfall.scheduler.state.fleet_state import FleetState
 from lanternfall.scheduler.state.pods import Knowledge, PodState
 
@@ -125,11 +122,10 @@ class Siblings:
 
     def on_digest(self, sender: str, digest: CellDigest) -> None:
         cell = self.cells.get(digest.cell)
-        table = digest.table or whole_table(
-            [(each.load, each.age_s, each.role) for each in map(unpack_load, digest.loads) if each]
-        )
+        if not (cell and (table := digest.table)):
+            return
         extent = digest.decoders, len(table.rows) // ROW_BYTES
-        if not (cell and cell.subscription.accepts(sender, digest.number, extent, table)):
+        if not cell.subscription.accepts(sender, digest.number, extent, table):
             return
         cell.unanswered = 0
         cell.rooms = digest.rooms
@@ -290,23 +286,10 @@ class DigestPublisher:
         alike = defaultdict(list)
         for name in followers:
             follow, _ = self._table.asked[name]
-            alike[follow.reads_tables, follow.keys_for].append(name)
-        for (reads_tables, regions), names in alike.items():
+            alike[follow.keys_for].append(name)
+        for regions, names in alike.items():
             changes = [each for each in digest.changes if regions is None or each.subscribers in regions]
-            theirs = replace(digest, changes=changes)
-            self._io.broadcast(names, theirs if reads_tables else _without_table(theirs, self._table.whole))
-
-
-def _without_table(digest: CellDigest, whole: PodTable) -> CellDigest:
-    """Puts it as release 0.3.1 reads it."""
-    rows = [unpack_row(load, whole.rows, place) for place, load in enumerate(whole.loads)]
-    return replace(
-        digest,
-        pods=whole.names,
-        stamps=[_stamp(load, digest.number) for load in whole.loads],
-        loads=[pack_load(load, role or CurrentRole.PREFILL, age_s) for load, age_s, role in rows],
-        table=None,
-    )
+            self._io.broadcast(names, replace(digest, changes=changes))
 
 
 def _rooms(pods: list[PodState]) -> dict[str, Room]:
@@ -323,18 +306,3 @@ def _rooms(pods: list[PodState]) -> dict[str, Room]:
         )
         for model, region in {pod.load.model_name: pod.region for pod in pods}.items()
     }
-
-
-def _stamp(load: Load, number: int) -> int:
-    """Covers what a follower must know at once. An ejected pod is news each time, until its streams have left."""
-    served = load.model and (load.model.identity.id, load.model.identity.rank, *load.model.adapters)
-    state = (
-        load.open,
-        load.decodes,
-        load.is_waking,
-        load.fault,
-        load.window_tokens,
-        round(log2(load.slowdown) / 3),
-    )
-    news = msgspec.msgpack.encode((load.incarnation, load.model_name, state, served, load.ejected and number))
-    return int.from_bytes(blake2b(news, digest_size=8).digest()) >> 1  # `hash` differs between processes.

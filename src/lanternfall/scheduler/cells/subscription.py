@@ -15,7 +15,6 @@ _WAIT_FOR_WATCHER_S = 4.0  # Then a follower asks once for itself, in case only 
 _MAX_WAIT_FOR_WATCHER_S = 30.0
 _MAX_BACKOFF_S, _MAX_ROUND_TRIP_S = 2.0, 8.0
 _NEARLY_ALL = 0.9  # Publishers never quite agree on how many pods are up.
-_MAX_REORDERED = 5
 # Among so many pods one is always coming or going, and each change of publisher costs a whole table.
 _PODS_PER_TURN_SKIPPED = 48
 
@@ -138,8 +137,6 @@ class Subscription:
 
     def _is_stale(self, sender: str, number: int, sent_s: float) -> bool:
         """Numbers put one run's messages in order. Between senders, one that is nearly as new will do."""
-        run = number >> RUN_SHIFT
-        if (sender, run) == (self._last_sender, self._last_number >> RUN_SHIFT):
-            # Each run of release 0.3.1 counts from 0, so there a far lower number means a restart.
-            return 0 <= self._last_number - number < (inf if run else _MAX_REORDERED)
+        if (sender, number >> RUN_SHIFT) == (self._last_sender, self._last_number >> RUN_SHIFT):
+            return number <= self._last_number
         return bool(self._last_sender) and sent_s < self._taken_s - self._last_age_s - FOLLOW_INTERVAL_S

@@ -2,10 +2,10 @@
 
 Each message has a short row of figures for every pod. It has a pod's whole load only if something else about the
 pod has changed, and the pods' names only if those have. So it builds on the message before it. A follower that has
-missed one asks for the whole table, and one of release 0.3.1 is sent whole loads each time.
+missed one asks for the whole table.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from itertools import count, repeat
 
 from lanternfall.protocol.control import Follow, Load, PodTable
@@ -15,12 +15,6 @@ from lanternfall.protocol.pod_rows import NO_ROW, ROW_BYTES, pack_row, steady_pa
 from lanternfall.scheduler.state.pods import PodState
 
 RUN_SHIFT = 32  # The higher bits of a message's number tell its sender's runs apart.
-
-
-def whole_table(entries: Sequence[tuple[Load, float, int]]) -> PodTable:
-    """Takes each pod's load, age and role."""
-    loads = [load for load, _, _ in entries]
-    return PodTable([load.pod for load in loads], loads, b"".join([pack_row(*each) for each in entries]))
 
 
 class TableWriter:
