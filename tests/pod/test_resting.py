@@ -3,10 +3,8 @@
 from collections import Counter
 
 import pytest
-from msgspec.structs import replace
 
 from lanternfall.protocol.control import Status
-from lanternfall.protocol.serving import Listening
 from tests.scheduler.rig import Rig, pod_of, stall_s
 
 
@@ -31,17 +29,6 @@ def statuses_a_second(rig, seconds=4):
     return {name: round(count / seconds) for name, count in (+sent).items()}
 
 
-def as_release_0_3_1(name):
-    """That scheduler's answers lack the field that allows rest."""
-
-    def tamper(sender, _, message):
-        return (
-            replace(message, allows_rest=False) if (sender, type(message)) == (name, Listening) else message
-        )
-
-    return tamper
-
-
 def test_only_the_pod_that_has_work_reports_often_and_none_is_suspected():
     rig = resting_rig(schedulers=2)
     assert statuses_a_second(rig) == {"r0-pod-0": 1, "r0-pod-1": 1}
@@ -54,11 +41,10 @@ def test_only_the_pod_that_has_work_reports_often_and_none_is_suspected():
 
 
 @pytest.mark.parametrize("silently", [False, True])
-def test_no_pod_rests_once_a_scheduler_has_been_rolled_back(silently):
+def test_pods_wake_for_a_scheduler_that_has_restarted_and_then_rest_again(silently):
     rig = resting_rig(schedulers=2)
     old = rig.cluster.hosts["r0-scheduler-1"].me
     rig.cluster.kill(old.name, silently=silently)
-    rig.tamper = as_release_0_3_1(old.name)
     rig.world.boot(old.name, old.role, old.region)
     told, usual = [], rig.tamper
 
@@ -70,7 +56,8 @@ def test_no_pod_rests_once_a_scheduler_has_been_rolled_back(silently):
 
     rig.tamper = note
     rig.run_for(12)
-    assert set(told) == {False} and statuses_a_second(rig) == {"r0-pod-0": 5, "r0-pod-1": 5}
+    assert not any(told[:40]) and all(told[-4:])
+    assert statuses_a_second(rig) == {"r0-pod-0": 1, "r0-pod-1": 1}
 
 
 def first_token_s(rig):

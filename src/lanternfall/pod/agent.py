@@ -262,7 +262,6 @@ class StatusReporter:
 
     def check_schedulers(self) -> None:
         self.listeners.check(self._number)
-        self.rest.ask_for_leave(self.listeners.names())
 
     def on_resync(self, scheduler: str, _: Resync) -> None:
         now_s = self._io.now_s()
@@ -393,7 +392,6 @@ class Pod(PodNode):
     def on_peer_down(self, name: str) -> None:
         self.jobs.on_peer_down(name)
         self.reporter.listeners.on_peer_down(name)
-        self.reporter.rest.on_peer_down(name)
         self.reporter.wake_for_new_listeners()
 
     def _on_offer_piece(self, scheduler: str, piece: OfferPiece) -> None:
@@ -411,7 +409,6 @@ class Pod(PodNode):
     def _on_listening(self, scheduler: str, listening: Listening) -> None:
         self.streams.owners.on_listening(scheduler, listening)
         self.reporter.listeners.on_listening(scheduler)
-        self.reporter.rest.on_listening(scheduler, listening)
         self.jobs.on_answer(scheduler, listening)
 
     def _each_second(self) -> None:

@@ -87,7 +87,7 @@ class Listeners:
             self._excused[scheduler] = _Excuse(watcher, member, self._io.now_s() + EXCUSED_S)
 
     def _review_excuses(self, down: str = "") -> None:
-        """A scheduler that has restarted may be of an older release."""
+        """A scheduler that has restarted has asked for no such relay."""
         now_s, members = self._io.now_s(), self._pod.members
         self._excused = {
             name: each

@@ -303,7 +303,7 @@ class TokenFrame(Message, tag="TokenFrame"):
 class Listening(Message, tag="Listening"):
     """A scheduler's answer to a `TokenFrame` with `wants_answer`."""
 
-    allows_rest: bool = False  # It knows of `Load.is_resting`.
+    allows_rest: bool = False  # A pod of 0.4.0 rests only if this is set.
     is_jittery: bool = False  # Its timers are often late, so frames should come sooner.
     stall_s: Seconds = 0.0  # As in `Jitter`.
 
