@@ -6,7 +6,7 @@ It needs Linux, about three minutes, and seven cores at its default size. Packet
 namespace, so they mean something only in a namespace of its own, as above. The last line of its output has the main
 figures as JSON. The exit status is 1 if a promise was broken.
 
-Every figure comes from the kernel, and this file uses only what release 0.3.1 also has. So to measure another
+Every figure comes from the kernel, and this file uses only what release 0.4.0 also has. So to measure another
 checkout, run this file by its path with that checkout's Python. `product_ms` includes the simulated engines, which
 run in the pods' processes. Compare times only between runs whose `steal_share` and `yardstick_us` are alike.
 """
@@ -158,7 +158,7 @@ async def _watch(cluster: Cluster, seconds: float) -> tuple[KernelTotals, Kernel
 
 
 async def _settle(cluster: Cluster) -> None:
-    """Release 0.3.1 stores each new tenant a second time, which takes 13 s for a workload's."""
+    """Waits until the store has taken the workload's tenants."""
     await asyncio.sleep(_SETTLE_S)
     for _ in range(_MAX_SETTLE_ROUNDS):
         first, last, _ = await _watch(cluster, _SETTLE_S)

@@ -21,10 +21,10 @@ from lanternfall.config.tenants import Tenant
 LIVE_KEYS = ("tenants", "objectives", "models", "aliases")
 OF_ANOTHER_MODEL = "they are for another model, tokenizer or chat template"  # A node's refusal of settings.
 _MEANING = "its revision, base model, window or KV cache, or the content of `tokenizer` or `chat_template`"
-# It begins the `startup_digest` of each release that honours geographies. A new field of a member would not do,
-# since an older scheduler drops it from the members that it passes on.
+# Marks that begin a `startup_digest`. A new field of a member would not do, since an older scheduler drops it from
+# the members that it passes on. Release 0.4.0 looks for the first two.
 KNOWS_GEOS = "g"
-KNOWS_POOLS = "p"  # Likewise. It comes next, and is no hexadecimal digit.
+KNOWS_POOLS = "p"
 KNOWS_TRUNKS = "t"
 _FIXED_KEYS = ("stores", "cache_shrink")
 

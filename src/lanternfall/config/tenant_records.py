@@ -18,8 +18,7 @@ from lanternfall.config.tenants import Tenant
 NO_VALUE = "none"  # As a setting's value, it lifts what the fleet file sets.
 LATER_HOLDERS = "later_holders"  # A command that sets `may_act_for` stores these ids among the settings.
 MODEL_LIMIT = "model_tokens_per_min."
-# Each is a list, which is typed with commas. Release 0.3.1 would ignore them, and let through what they forbid.
-RESTRICTIONS = ("geos", "models", "may_act_for")
+RESTRICTIONS = ("geos", "models", "may_act_for")  # Each is a list, which is typed with commas.
 SETTINGS = (
     *("weight", "cache_domain", "max_requests_per_s", "max_streams", "max_tokens_per_min"),
     "on_engine_loss",

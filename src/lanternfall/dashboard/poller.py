@@ -214,10 +214,8 @@ class Poller:
             if snapshot and not answers.is_emulated:
                 answers.listing = await call(url, "listing", None, Listing | None)
         elif node.role == "link":
-            await call(url, "settings")  # Nothing else would show that a standby has gone.
-            with suppress(Unreachable):  # A gate of 0.3.1 lacks this operation.
-                granted = await call(url, "granted", None, dict[str, int])
-                answers.granted_bytes |= {(node.name, node.region, to): sent for to, sent in granted.items()}
+            granted = await call(url, "granted", None, dict[str, int])
+            answers.granted_bytes |= {(node.name, node.region, to): sent for to, sent in granted.items()}
         elif node.role == "store" and not self.manifest.is_supervised:
             status = await ask_status(url.removeprefix("nats://"), _CONNECT_S)
             if status and not status.server_name:

@@ -217,9 +217,7 @@ async def _takes_writes(poller: Poller, store: NodeEntry) -> bool:
         if (status := await ask_status(_address_of(poller, store), _GREETING_S)) and status.server_name:
             async with poller.session.get(f"{store.url}/health") as response:
                 return response.ok and not await poller.admin.call(store.url, "is_behind", takes_s=_STORES_S)
-    except Unreachable as error:
-        return not error.may_have_acted  # The supervisor of 0.3.1 refuses that question.
-    except (aiohttp.ClientError, OSError):
+    except (Unreachable, aiohttp.ClientError, OSError):
         pass
     return False
 

@@ -43,7 +43,7 @@ class Member(Struct, frozen=True):
 
     @property
     def ignores_geos(self) -> bool:
-        """Whether it runs a release from before geographies. A simulated node has no digest."""
+        """Whether it runs a release before 0.4.0, which no node speaks to. A simulated node has no digest."""
         return bool(self.fleet_digest) and not self.fleet_digest.startswith(KNOWS_GEOS)
 
     @property
@@ -122,7 +122,6 @@ class Node:
         self.config = config
         self.members: Mapping[str, Member] = {}  # It is replaced on each change, and never edited.
         self._named_from: Mapping[str, Member] | None = None
-        self._older: tuple[Mapping[str, Member] | None, str] = None, ""
         self._names: dict[tuple[Role, str | None], list[str]] = {}
         self.handlers: dict[type, Callable[[str, Any], None]] = {}
         # Until then it has content that no other node of its region may see.
@@ -171,13 +170,6 @@ class Node:
     def heard_of_s(self, member: Member) -> float:
         """When a member that reports to this node through another last did so. It then counts as heard."""
         return 0.0
-
-    def older_member(self) -> str:
-        """Names a member that ignores geographies, if there is one."""
-        if (older := self._older)[0] is not (members := self.members):
-            names = [name for name, member in members.items() if member.ignores_geos]
-            older = self._older = members, min(names, default="")
-        return older[1]
 
     def region_of(self, name: str) -> str:
         """Empty for an unknown node, which is then treated as remote."""

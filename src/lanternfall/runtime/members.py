@@ -394,3 +394,9 @@ class Membership:
             self._member_list.left(member)
         else:
             self._member_list.expired(member.name, monotonic())
+
+
+def require_no_older_release(members: Iterable[Member]) -> None:
+    """Its nodes are refused as peers, but could serve among themselves, and ignore what a tenant may not do."""
+    if older := [member.name for member in members if member.ignores_geos]:
+        raise InputError(f"{min(older)} runs a release before 0.4.0; upgrade it to that first, or stop it")

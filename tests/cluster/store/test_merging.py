@@ -17,7 +17,7 @@ from tests.cluster.store.test_last_copies import Store, leave_a_half_made_copy
 from tests.cluster.store.test_store import patiently
 from tests.cluster.store.test_unconfirmed_tails import write_entries
 
-EMPTY = PeerStatus(DiskStatus.BLANK, can_lend=True)
+EMPTY = PeerStatus(DiskStatus.BLANK)
 
 
 def copy_at(term, index):
@@ -33,7 +33,6 @@ PEERS = {
     "both are empty": ([EMPTY, EMPTY], False),
     "another disk is whole": ([copy_at(2, 11), replace(EMPTY, disk_status=DiskStatus.OLD)], False),
     "a server still runs": ([copy_at(2, 11), replace(EMPTY, is_learning=True)], False),
-    "one may know of a backup": ([copy_at(2, 11), replace(EMPTY, can_lend=False)], False),
 }
 
 

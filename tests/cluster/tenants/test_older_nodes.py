@@ -9,13 +9,13 @@ from msgspec.structs import replace
 
 from lanternfall.cluster.local.layout import PortsInUse, lay_out
 from lanternfall.cluster.local.reload import Inheritance, take_inheritance
-from lanternfall.cluster.settings import publish
 from lanternfall.config.errors import InputError
 from lanternfall.config.models import Model
 from lanternfall.config.settings import startup_digest
 from lanternfall.config.tenant_records import SETTINGS
 from lanternfall.config.tenants import Tenant
 from lanternfall.protocol.node import Member
+from lanternfall.runtime.members import require_no_older_release
 from tests.cluster.tenants.rig import FLEET, TenantWorld, edit
 
 OLD = Member("old-pod", "decode", "here", 1, fleet_digest="0123456789abcdef")
@@ -27,21 +27,22 @@ MODEL_KEYS = """name revision config_sha256 weights_sha256 tokenizer chat_templa
 
 
 @pytest.mark.parametrize("settings", [{"geos": "eu"}, {"models": "lanternfall"}, {"may_act_for": "true"}])
-def test_a_command_is_refused_but_may_lift_the_setting(tmp_path, settings):
+def test_a_command_is_refused_but_a_limit_may_be_set(tmp_path, settings):
     async def story(world):
         for name in world.schedulers:
-            world.nodes[name].older_member = lambda: OLD.name
-        with pytest.raises(InputError, match="would be ignored by old-pod"):
+            node = world.nodes[name]
+            node.members = {**node.members, OLD.name: OLD}
+        with pytest.raises(InputError, match="old-pod runs a release before"):
             await world.make(edit("set", "ada", **settings))
-        await world.make(edit("set", "ada", **dict.fromkeys(settings, "none")))
+        await world.make(edit("set", "ada", max_streams="1"))
 
     TenantWorld(tmp_path).run(story)
 
 
 def test_nothing_is_published():
-    publish._require_no_older_release([replace(OLD, fleet_digest=startup_digest(FLEET))])
+    require_no_older_release([replace(OLD, fleet_digest=startup_digest(FLEET))])
     with pytest.raises(InputError, match="old-pod runs a release before"):
-        publish._require_no_older_release([OLD])
+        require_no_older_release([OLD])
 
 
 def test_the_release_to_go_back_to_has_every_setting_that_a_running_cluster_takes():

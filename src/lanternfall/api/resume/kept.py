@@ -58,11 +58,6 @@ def _size_bytes(reply: KeepReply) -> int:
     return len(reply.tokens) + len(reply.deltas) + _OVERHEAD_BYTES
 
 
-def _may_keep(peer: Member, residency: Residency) -> bool:
-    """An older release would pass it on to anybody."""
-    return residency.allows(peer.region) and not peer.ignores_geos
-
-
 class CompletedReplies:
     def __init__(self, node: Node) -> None:
         self._node = node
@@ -86,11 +81,8 @@ class CompletedReplies:
             keeper = ""
         self._on_keep(keeper, reply)
         if give_up_s - time.monotonic() < _JUST_IN_TIME_S and _is_short(reply):
-            outposts = {
-                name for region in self._by_region for name in self.outposts(reply.request_id, region)
-            }
-            if reply.residency:
-                outposts = {name for name in outposts if _may_keep(self._node.members[name], reply.residency)}
+            regions = filter(reply.residency.allows, self._by_region) if reply.residency else self._by_region
+            outposts = {name for region in regions for name in self.outposts(reply.request_id, region)}
             self._node.io.broadcast(sorted(outposts - {keeper, self._node.io.me.name}), reply)
         return keeper
 
@@ -153,7 +145,7 @@ class CompletedReplies:
         pause_s = _NEAR_PAUSE_S if is_near else _FAR_PAUSE_S
         member = self._node.members.get(peer)
         for kept in reversed(replies):
-            if kept.reply.residency and not (member and _may_keep(member, kept.reply.residency)):
+            if kept.reply.residency and not (member and kept.reply.residency.allows(member.region)):
                 continue  # The scheduler that its caller chose may have made it, but may not be sent it again.
             if kept.until_s > time.monotonic() and (is_near or _is_short(kept.reply)):
                 self._node.io.send(peer, kept.reply)
@@ -166,7 +158,7 @@ class CompletedReplies:
     def _choose_keeper(self, residency: Residency | None) -> str:
         self._follow_members()
         for peer in self._peers:
-            if not residency or _may_keep(peer, residency):
+            if not residency or residency.allows(peer.region):
                 return peer.name
         return ""
 

@@ -3,7 +3,7 @@
 from dataclasses import replace
 from zlib import crc32
 
-from lanternfall.api.errors import ApiError, invalid, unsupported
+from lanternfall.api.errors import ApiError, invalid
 from lanternfall.config.directory import RESTORES, TenantDirectory
 from lanternfall.config.models import ModelSpec
 from lanternfall.config.tenants import Tenant
@@ -70,8 +70,6 @@ class Geographies:
         known = [geo for geo in self._fleet.geos if not geos or geo in geos]
         if inference_geo and inference_geo not in known:
             raise invalid("inference_geo", f"must be one of {', '.join([*known, 'global'])}")
-        if inference_geo and self._node.older_member():
-            raise unsupported("inference_geo", "some nodes still run a release that would ignore it")
         residency = residency_of(self._fleet, geos, inference_geo, model.regions)
         if residency and not residency.regions:
             raise invalid(

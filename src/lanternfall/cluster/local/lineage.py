@@ -21,7 +21,7 @@ from lanternfall.config.catalog import Catalog, catalog_of, founded, succeeding
 
 class ModelsServed(Struct, frozen=True):
     catalog: Catalog
-    alphabet_checksum: int  # Release 0.3.1 needs this.
+    alphabet_checksum: int  # Release 0.4.0 needs this.
     alphabet: bytes  # The catalog leaves out the one that pods start with.
 
 

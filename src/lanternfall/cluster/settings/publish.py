@@ -65,7 +65,7 @@ from lanternfall.config.settings import (
 )
 from lanternfall.config.tenants import all_but
 from lanternfall.protocol.node import POD_ROLES, Member
-from lanternfall.runtime.members import MemberRecord, read_members
+from lanternfall.runtime.members import MemberRecord, read_members, require_no_older_release
 from lanternfall.runtime.node import MEMBERS_TABLE
 from lanternfall.runtime.store import StoreAway, Table
 
@@ -289,7 +289,7 @@ class _Publisher:
             _require_compatible(wanted, members, obstacle, is_redefined=is_redefined)
             _require_same_pools(old_fleet, fleet, members)
         if not self._force:
-            _require_no_older_release(members)
+            require_no_older_release(members)
         current = startup_digest(fleet)
         outdated = sorted(member.name for member in members if member.fleet_digest != current)
         publication = Publication(0, changes, members, outdated)
@@ -425,11 +425,6 @@ def _require_same_first_tenant(old: Fleet, new: Fleet) -> None:
         raise InputError(
             f"`tenants` must begin with {name}, since the cluster's own API key is the first tenant's"
         )
-
-
-def _require_no_older_release(members: Sequence[Member]) -> None:
-    if older := [member.name for member in members if member.ignores_geos]:
-        raise InputError(f"{min(older)} runs a release before 0.4.0; upgrade it to that first, or stop it")
 
 
 def _require_same_pools(old: Fleet, new: Fleet, members: Sequence[Member]) -> None:

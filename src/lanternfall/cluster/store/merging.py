@@ -58,7 +58,7 @@ class _Order(msgspec.Struct):
 
 
 def must_merge(root: Path, me: PeerStatus, peers: Sequence[PeerStatus]) -> bool:
-    if me.joined or not all(_waits_blank(peer) and peer.can_lend for peer in peers):
+    if me.joined or not all(map(_waits_blank, peers)):
         return False
     return any(peer.logs and has_last_copy(peer, [me], [disk.term_ends(root)]) for peer in peers)
 

@@ -51,7 +51,7 @@ class PeerStatus(Struct):
     era: int = 0  # The same: by its clock, when it started.
     last_writes: dict[str, int] = {}  # See `disk.last_writes`.
     committed: dict[str, int] = {}  # See `disk.committed_indexes`. Empty if it is of a history that was left.
-    can_lend: bool = False  # A node of 0.3.1 says no while it may know of a backup that is not noted.
+    can_lend: bool = False  # A node of 0.4.0 merges only with peers that set this.
     is_lending: bool = False  # It is ready to send its files to the node that merges.
     is_merging: bool = False  # It wants its peers' files. With `has_seed`, it has all that they held.
     takes_summaries: bool = False  # A waiting node of 0.4.0 always lists every key.

@@ -387,7 +387,6 @@ def _settings(site: StoreSite, dialled: Sequence[str] | None = None) -> dict[str
         "server_name": site.name,
         "server_metadata": {
             "stores": str(len(site.route_addresses)),  # For `publish`.
-            "paces": "far readers",  # Without it, 0.3.1 would take this node for one that paces nothing.
             "admitted_at": " ".join(map(str, site.admitted_at)),
         },
         "listen": f"{site.bind_host}:{site.port}",

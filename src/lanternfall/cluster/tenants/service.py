@@ -17,9 +17,10 @@ from lanternfall.cluster.tenants.follower import TenantFollower
 from lanternfall.config.directory import TenantDirectory
 from lanternfall.config.errors import InputError
 from lanternfall.config.files import refuse_mistakes
-from lanternfall.config.tenant_records import NO_VALUE, RESTRICTIONS, TenantRecord, is_no_value
+from lanternfall.config.tenant_records import RESTRICTIONS, TenantRecord
 from lanternfall.config.tenants import Tenant
 from lanternfall.protocol.node import Node
+from lanternfall.runtime.members import require_no_older_release
 from lanternfall.runtime.store import StoreAway
 
 PAGE_TENANTS = 250
@@ -149,11 +150,8 @@ class TenantService:
     def _edited(self, edit: Edit) -> TenantRecord:
         if edit.if_revision not in ("", self._directory.revision_of(edit.name)):
             raise _Overtaken
-        keys = [key for key in RESTRICTIONS if not is_no_value(edit.settings.get(key) or NO_VALUE)]
-        if keys and (older := self._core.older_member()):
-            raise InputError(
-                f"`{keys[0]}` would be ignored by {older}, which runs an older release; upgrade it first"
-            )
+        if not edit.settings.keys().isdisjoint(RESTRICTIONS):
+            require_no_older_release(self._core.members.values())
         now_ms = time.time_ns() // 1_000_000
         return edited(
             edit, self._directory, self._core.config.fleet, now_ms, self._publications.former_tenants

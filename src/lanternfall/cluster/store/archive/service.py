@@ -42,7 +42,6 @@ _FLUSH_POLL_S = 2.0
 _CACHED_FILES = 4  # A reader that is catching up takes a file in many batches.
 _MAX_CALLS = 256  # At once. Further callers are told to try again.
 _PAGE_FILES = 4096  # Of one log in one message.
-_TAKES_PAGES = b"pages:"  # To a caller whose name lacks this, an archiver of 0.3.1 sends all files at once.
 
 Sizes = list[tuple[Span, int]]
 
@@ -82,7 +81,7 @@ class _FlushAnswer(Struct):
 
 async def ask_to_flush(connection: StoreConnection, rank: int) -> Listing:
     """Returns once that archive has all that the live store had at this call, however long that takes."""
-    caller = _TAKES_PAGES + secrets.token_bytes(8)
+    caller = secrets.token_bytes(8)
     while True:
         answer = await ask_archiver(connection, "flush", rank, caller, _FlushAnswer)
         if answer.listing:
