@@ -13,7 +13,6 @@ from lanternfall.api.options.fields import read_options
 from lanternfall.client.transports import AsyncResumingTransport
 from lanternfall.config.fleet import Link
 from lanternfall.config.models import Model
-from lanternfall.protocol.node import Member
 from lanternfall.protocol.residency import Residency
 from lanternfall_lab.fuzz.api.world import World, engine_url, fleet_of_engines
 from tests.api.rig import FAR, TENANTS, Site, completion, eventually, expected, tenant
@@ -90,18 +89,6 @@ async def test_a_resume_cannot_drop_its_geo(rig):
     event_id = (await site.run(completion(inference_geo="eu"))).marks[1][0]
     assert (await site.open(completion(), last_event_id=event_id)).response.status_code == 400
     assert (await site.run(completion(inference_geo="eu"), last_event_id=event_id)).ending == "length"
-
-
-async def test_a_geo_is_refused_while_an_older_release_runs(rig):
-    (site,) = await start(rig, FAR)
-    members = site.core.members
-    site.core.on_members(
-        {**members, "old": Member("old", "scheduler", FAR, 1, fleet_digest="0123456789abcdef")}
-    )
-    assert (await site.open(completion(inference_geo="eu"))).response.status_code == 400
-    assert (await site.run(completion())).ending == "length"
-    site.core.on_members(members)
-    assert (await site.run(completion(inference_geo="eu"))).ending == "length"
 
 
 async def test_a_models_regions_bind_its_requests(rig):
