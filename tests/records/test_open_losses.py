@@ -1,0 +1,83 @@
+"""Losses that a better design could avoid, each beside its control. See `journal/what-no-fix-can-remove.md`."""
+
+from contextlib import closing
+
+import pytest
+
+from lanternfall.records.log import Entry, Kind
+from lanternfall.records.roster import retirement
+from lanternfall.records.shipping import Shipper
+from tests.records.recorders import FIRST, STORE, Fleet, running
+from tests.records.rig import DEADLINE_MS, NOON_MS, Rig, ended, request
+from tests.records.test_expiry import neighbours, requests_billed
+from tests.records.test_usage import FAR, holes_after
+
+
+def is_open(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.mark.parametrize("apart_ms", [250, pytest.param(100, marks=is_open("It passes for a repeat."))])
+async def test_a_retired_trios_request_is_billed_after_its_neighbours_were_dropped(apart_ms):
+    rig, (first, late, last) = Rig(), neighbours(apart_ms)
+    await rig.mark(NOON_MS)
+    await rig.mark(NOON_MS - 60_000, "xyz", "xyz")
+    await Shipper(rig.log).mark(retirement("x+y+z", NOON_MS - 60_000, has_stopped=True))
+    await rig.ship(first, last)
+    await rig.mark(DEADLINE_MS)
+    await rig.settle()
+    await rig.drop_all()
+    await rig.ship(late)
+    assert await requests_billed(rig) == 3
+
+
+@pytest.mark.parametrize("days", [6, pytest.param(8, marks=is_open("It is taken for stopped after a week."))])
+async def test_a_retired_trios_hole_is_open_until_it_is_said_to_have_stopped(days):
+    rig = Rig()
+    await rig.mark(NOON_MS, FAR, FAR)
+    await Shipper(rig.log).mark(retirement("+".join(FAR), NOON_MS + 120_000))
+    assert [hole.until for hole in await holes_after(rig, days * 24 * 60)] == [None]
+
+
+@pytest.mark.parametrize("after_s", [20, pytest.param(5, marks=is_open("Marks do not name their store."))])
+async def test_a_hang_up_after_a_restore_keeps_its_status(after_s):
+    rig, restored_ms = Rig(), NOON_MS + 60_000
+    await rig.mark(NOON_MS)
+    rig.store.partitions[0].append(Entry(rig.store.end(0) + 1000, Kind.GAP, 0, b""))
+    await rig.start("scheduler-0", restored_ms)
+    await rig.mark(restored_ms + 1000)
+    await rig.ship(ended(later := request(arrived_ms=restored_ms + 1000 * after_s), ending="cancelled"))
+    await rig.mark(later.deadline_ms + 60_000)
+    await rig.settle()
+    assert rig.verdicts()[later.id].status == "cancelled"
+
+
+@pytest.mark.parametrize("is_full", [False, pytest.param(True, marks=is_open("Only a disk is tried."))])
+def test_a_fact_outlives_a_scheduler_that_is_killed_while_it_is_cut_off(is_full):
+    def fill_disk(is_on):
+        for folder in (*rig.platters[FIRST], f"unsaved-{rig.hosts[FIRST].me.incarnation}"):
+            rig.platters[FIRST][folder].is_full = is_on
+
+    with running() as rig:
+        rig.cut_off = {FIRST}
+        fill_disk(is_full)
+        rig.end(FIRST, fact := rig.fact(rig.request()), within_s=0.1)
+        rig.wait(5.0)
+        rig.kill(FIRST)
+        fill_disk(False)
+        rig.cut_off.clear()
+        rig.start(FIRST)
+        rig.wait(20.0)
+        assert fact.request in [each.request for each in rig.stored()]
+
+
+@pytest.mark.parametrize("cut_off", [set(), pytest.param({STORE}, marks=is_open("No trio is listed yet."))])
+def test_a_new_fleet_saves_a_resume(cut_off):
+    with closing(Fleet()) as rig:
+        rig.cut_off = cut_off
+        rig.start_all()
+        rig.wait(10.0)
+        resume = rig.fact(rig.request(allowed_ms=600_000), leg=5, rank=1)
+        saving = rig.spawn(FIRST, rig.records[FIRST].writer.save(resume, resume.request.deadline_ms))
+        rig.wait(10.0)
+        assert saving.done() and saving.result()
