@@ -41,6 +41,9 @@ This covers only misses for which the remaining pods had no time in any order. I
 The other nodes have the same bytes as if the client had never resumed. They may wait for it for good, which one lost machine must not cause, or settle the request as unfinished, which denies a whole reply.
 They could call every unfinished request `unknown` whenever any scheduler is lost, but would still bill too little. So a resume is first saved where it outlasts one machine.
 
+**A look-up gets `503` while the store is away.** A scheduler that reaches the store may have given a final answer a moment ago, and then been lost. To a scheduler that is cut off from both,
+that run looks the same as one in which no verdict was made. Any answer of its own could differ from the final one, which must never change. To copy each verdict to every scheduler first would let one lost scheduler stop all verdicts.
+
 ## Arguments that failed
 
 Each of these is now among [the known issues](../docs/known-issues.md), with a test that is expected to fail.

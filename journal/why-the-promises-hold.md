@@ -57,7 +57,7 @@ checks them again, and the runtime withholds any message that would still leave.
 ## The request log never contradicts a client
 
 A request is synced by two recorders before its `200`. A completion is synced by two of its region, and one of
-another, before the client hears of it, and is withdrawn if its ending cannot then be written. A resume
+another, before the client hears of it, and is withdrawn if its ending cannot then be written. Only a region that is [cut off](what-no-fix-can-remove.md) goes without the far copy. A resume
 is synced before it sends a token. Any other outcome waits until the recorders' marks prove that no further resume
 was served. On real engines, two connections that are cut off from each other can complete one reply at different
 lengths. So there a resumable completion is final only 30 s later, and a rival sets `usage_in_doubt`.

@@ -15,7 +15,7 @@ from lanternfall.config.errors import InputError
 from lanternfall.config.models import Model
 from lanternfall.config.settings import SettingsStatus
 from lanternfall.config.tenants import Tenant
-from lanternfall.dashboard.drain import check_drain, narrow_needs
+from lanternfall.dashboard.drain import check_drain, drain_node, narrow_needs
 from lanternfall.dashboard.poller import Poller
 from lanternfall.protocol.node import starting_nodes
 from lanternfall.records.live import RecordsStatus
@@ -208,3 +208,18 @@ async def test_a_pod_that_is_between_two_schedulers_is_not_called_stopped():
         nodes[index] = replace(pod, running=False)
         asyncio.get_running_loop().call_later(0.5, nodes.__setitem__, index, pod)
         assert await check_drain(poller, pod.name, force=False) == pod
+
+
+@pytest.mark.parametrize(("within_s", "ordered_s"), [(None, 300.0), (5.0, 5.0)])
+async def test_a_pods_streams_have_as_long_as_after_sigterm_unless_the_operator_says(within_s, ordered_s):
+    async def call(url, name, body=None, reply_type=None):
+        if name == "drain":
+            orders.append(body)
+            poller.manifest.nodes.remove(pod)
+        return 300.0 if name == "drain_s" else None
+
+    async with poller_of(2, set()) as poller:
+        poller.admin.call, orders = call, []
+        pod = next(node for node in poller.manifest.nodes if node.role == "decode")
+        assert (await drain_node(poller, pod, within_s, force=False)).outcome == "stopped"
+    assert orders == [ordered_s]

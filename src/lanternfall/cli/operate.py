@@ -123,7 +123,7 @@ def drain(
     name: Annotated[str, Argument(metavar="NODE", help="A pod, scheduler, link gate or controller.")],
     within: Annotated[
         float | None,
-        Option(callback=checked_drain_s, help="Seconds for streams: 30, or a scheduler's --drain-seconds."),
+        Option(callback=checked_drain_s, help="Seconds for streams. By default, the node's --drain-seconds."),
     ] = None,
     # Gain: it drains a node without seeing another that serves; not measured. Why off: its streams may have
     # nowhere to go. Turn on: to take out the last one, or a pod while no scheduler answers.

@@ -427,7 +427,7 @@ def publish(
         ),
     ] = False,
 ) -> None:
-    """Write a fleet to the store. Running nodes apply its models, tenants, keys, limits and SLOs at once."""
+    """Write a fleet to the store, and wait until running nodes have its models, tenants, keys, limits and SLOs."""
     from msgspec.structs import replace
 
     from lanternfall.cluster.manifest import read_users_manifest

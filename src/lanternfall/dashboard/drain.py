@@ -30,7 +30,7 @@ _START_S = 180.0
 _MAX_ASKED = 32
 _MAX_SCHEDULERS = 48
 Outcome = Literal["ended", "restarted", "stopped"]
-_POD_S = 30.0  # How long its streams have, unless the operator says.
+_SILENT_POD_S = 30.0  # The streams of a pod that does not answer have failed over already.
 
 
 async def check_drain(poller: Poller, name: str, force: bool) -> NodeEntry:
@@ -217,7 +217,10 @@ async def drain_node(poller: Poller, node: NodeEntry, within_s: float | None, fo
     is_pod = node.role in POD_ROLES
     if node.role == "scheduler":
         return await _drain_scheduler(poller, node, within_s)
-    within_s = _POD_S if within_s is None else within_s
+    if within_s is None:
+        within_s = _SILENT_POD_S
+        with suppress(Unreachable):
+            within_s = await poller.admin.call(node.url, "drain_s", None, float) if is_pod else within_s
     # A simulated pod's streams fail over exactly, if `check_drain` has found another pod.
     may_lose_streams = is_pod and (force or poller.manifest.fleet.has_real_engines)
     streams_cut = 0
