@@ -1030,6 +1030,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 ### Since 0.4.0
 
 - [A backlog that was shipped again was billed twice](bugs/bug-a-backlog-that-was-shipped-again-was-billed-twice.md)
+- [A bill moved to a reply that was never sent](bugs/bug-a-bill-moved-to-a-reply-never-sent.md)
 - [A bound key's look-ups need a scheduler inside its geos](bugs/bug-a-bound-keys-look-ups-needed-a-scheduler-inside.md)
 - [A bound request got 503 while its only pod was replaced](bugs/bug-a-bound-request-was-refused-as-its-pod-was-made.md)
 - [A call had several bills](bugs/bug-a-call-had-several-bills.md)
@@ -1097,6 +1098,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A whole tool call in plain JSON was reported as cut](bugs/bug-a-whole-json-call-is-called-cut.md)
 - [A woken relay dropped its own tokens](bugs/bug-a-woken-relay-dropped-its-own-tokens.md)
 - [A smaller pool that was added took the only large pod](bugs/bug-an-added-small-pool-took-the-large-pod.md)
+- [A disk that had lost its file of tenants restored with no error](bugs/bug-an-emptied-table-passed-for-unwritten.md)
 - [An engine's first grammar decided which schemas were enforced](bugs/bug-an-engines-first-grammar-decided-what-was-enforced.md)
 - [An export of usage paid for everyone's streams](bugs/bug-an-export-paid-for-everyones-streams.md)
 - [An upgrade could leave a hole from 1969](bugs/bug-an-upgrade-could-leave-a-hole-from-1969.md)

@@ -27,8 +27,8 @@ each kind, on three cores of a crowded machine.
 
 The extra marks gained nothing that we could measure, and double a small fleet's appends, so we took them out.
 
-A trio that has been silent for 2.5 s is left out, which was 15 s until [a bill could be moved](moving-a-calls-bill.md). That time is
-counted from the marks in the log, and one step counts for 1 s at most. So an outage of the store, in which all are silent, leaves each trio time to ship its backlog.
+A trio that has been silent for 15 s is left out, and after that only [a correction can move the bill](moving-a-calls-bill.md). That time is
+counted from the marks in the log, and one step counts for 5 s at most. So an outage of the store, in which all are silent, leaves each trio time to ship its backlog.
 
 A settler of an earlier release goes by the log's order. If one runs beside a new settler, or dies between the verdicts of two
 such tries, a call whose tries were shipped out of order can be billed twice or not at all. Finishing an upgrade of gates and

@@ -1,6 +1,6 @@
 # Calls with a key were final later than promised
 
-**Status:** fixed
+**Status:** given up for the first 15 s of a partition, and otherwise fixed
 
 **Found by:** the check of clients' records against the promises.
 
@@ -16,10 +16,11 @@ no call. A recorder with few pages ships every 0.25 s. [The decision](../choosin
 **What failed.** At first a recorder that heard no peer overruled two that still marked, and a model that tested the fix had 4 of
 80 calls billed under the later try. Its word now counts only once they have missed a mark.
 
-**A region that has just been cut off** may have completed an earlier try. We first waited 15 s for it. Now that
-[a correction can move the bill](../moving-a-calls-bill.md), a trio is left out once it has been silent for 2.5 s, and a recorder that hears no peer says nothing.
+**What is given up.** A region that has just been cut off may have completed an earlier try. Nothing outside it can tell, so either the verdict is late or it may name the wrong try. We wait for 15 s.
 
-**Test.** `tests/records/test_contests.py`.
+Once [a correction could move the bill](../moving-a-calls-bill.md), we tried 2.5 s. Every keyed call was then final in time. But after any longer cut the final answers billed the later try, and they never change. A late answer is the smaller harm, so we went back.
+
+**Test.** `tests/records/test_contests.py`, whose last test is expected to fail, and `test_the_final_answers_bill_the_first_try_if_its_region_was_cut_off_for_14_s` in `tests/records/test_bills.py`.
 
 **Cost.** A trio of a small fleet makes up to four times as many appends. One with 34 pages or more in a shipment, as at full
 size, makes as many as before.

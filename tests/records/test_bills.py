@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from lanternfall.records import carriers
 from lanternfall.records.checkpoint import read_checkpoint
+from lanternfall.records.contests import SILENT_AFTER_MS
 from lanternfall.records.facts import Resumes, pack
 from lanternfall.records.log import Kind
 from lanternfall.records.lookups import NotAccepted
@@ -221,10 +222,23 @@ async def test_a_checkpoint_has_no_claim_whose_try_is_billed_already(rig):
     assert [claim.request_id for claim in checkpoint.contests.claims] == [NEXT.id]
 
 
+async def test_the_final_answers_bill_the_first_try_if_its_region_was_cut_off_for_14_s(rig):
+    await rig.mark(NOON_MS)
+    await rig.mark(NOON_MS, FAR, FAR)
+    await rig.ship(ended(NEXT, call=CALL, at_ms=NOON_MS + 5000))
+    for at_ms in range(NOON_MS, NOON_MS + 14_001, 500):
+        await rig.mark(at_ms)
+        await rig.settle()
+    await rig.ship(ended(REF, call=CALL))
+    await rig.mark(at_ms, FAR, FAR)
+    await rig.settle()
+    assert waived_tries(rig) == {REF.id: False, NEXT.id: True}
+
+
 async def test_a_completed_try_does_not_wait_long_for_a_region_that_is_cut_off(rig):
     await rig.mark(NOON_MS, FAR, FAR)
     await rig.ship(ended(NEXT, call=CALL, at_ms=NOON_MS + 5000))
-    for after_ms in range(0, 5001, 500):
+    for after_ms in range(0, SILENT_AFTER_MS + 1, 1000):
         await rig.mark(NOON_MS + after_ms)
     await rig.settle()
     assert waived_tries(rig) == {NEXT.id: False}
@@ -262,7 +276,7 @@ async def test_a_call_ends_with_the_bill_of_its_best_try_in_whatever_order_they_
         winner = first or max(ends, key=lambda each: each.position)
         best[winner.request.id] = winner.position
         tries += ends
-    for at_ms in range(DEADLINE_MS, DEADLINE_MS + 5000, 1000):
+    for at_ms in range(DEADLINE_MS, DEADLINE_MS + SILENT_AFTER_MS + 5000, 1000):
         await rig.mark(at_ms)
     await rig.mark(DEADLINE_MS, FAR, FAR)
     for end in rng.sample(tries, len(tries)):
@@ -479,6 +493,24 @@ async def test_a_try_waits_for_another_that_goes_on_past_its_deadline(
         await rig.mark(at_ms)
         await rig.settle(runner)
     assert await billed(rig, later.deadline_ms) == [(1, 100, tokens, 1)]
+
+
+@pytest.mark.parametrize("allowed_ms", [600_000, 900_000], ids=["due together", "due later"])
+@pytest.mark.parametrize("ending", ["cancelled", None])
+async def test_a_new_settler_loads_the_page_of_a_calls_longer_try_before_it_bills_a_shorter(
+    rig, allowed_ms, ending
+):
+    longer = request(1, page=4, allowed_ms=allowed_ms)
+    await rig.ship(opened(longer, Resumes.NEVER, ending=ending, step=1, position=9, call=CALL))
+    runner = rig.runner()
+    for at_ms in NOON_MS + 4000, NOON_MS + 5000:
+        await rig.mark(at_ms)
+        await rig.settle(runner)
+    await rig.ship(unfinished("cancelled", "client_disconnected", 1, call=CALL))
+    await restart(rig, NOON_MS + 6000)
+    for at_ms in DEADLINE_MS, longer.deadline_ms:
+        await billed(rig, at_ms)
+    assert await billed(rig, at_ms) == [(1, 100, 9, 1)]
 
 
 async def test_a_try_that_waits_for_longer_than_calls_are_remembered_is_still_waived(rig):

@@ -50,6 +50,7 @@ class OpenPage(Struct, array_like=True, gc=False):
     ] = ()  # As in `Page`. Look again, too, when all other trios' marks cover the next time.
     without_named_ms: int = 0
     held_up: HeldUp | None = None
+    calls: bytes | None = None  # See `Page.waiting_calls`. `None` if it may have a try of any call.
 
     def admits_since_ms(self, since_ms: int, dropped_through: int) -> int:
         """Takes what `whole_since_ms` would be if the page were not open, and returns what it now is."""

@@ -1,8 +1,8 @@
 """Finds the try of a call that completed first, though a later one may reach the log before it.
 
 Recorders ship at different times, so a call's first claim in the log can be *contested* until every trio has
-shipped all that it had taken by then. A try that completed earlier meanwhile takes its place. A trio that misses
-its marks is not waited for, since that would hold up every call. If it had an earlier try, see `carriers`.
+shipped all that it had taken by then. A try that completed earlier meanwhile takes its place. A trio that has been
+silent for a while is not waited for, since that would hold up every call. If it had an earlier try, see `carriers`.
 
 All of this follows from the log's entries alone, so settlers that overlap choose the same try.
 """
@@ -14,9 +14,10 @@ from msgspec import Struct
 
 from lanternfall.records.marks import FOREVER_MS, NO_TRIO, Mark, quorum_of
 
-SILENT_AFTER_MS = 2500
+SILENT_AFTER_MS = 15_000
+_MISSED_AFTER_MS = 2500
 # While the store is away every trio is silent, and each needs time to ship its backlog afterwards.
-_LONGEST_STEP_MS = 1000
+_LONGEST_STEP_MS = SILENT_AFTER_MS // 3
 _MARKS_TRAIL_MS = 15_000  # No try completed so long after the newest mark's time.
 _MAX_CLAIMS = 10_000  # A checkpoint holds them all. This is about two seconds of 22,000 requests/s.
 
@@ -52,7 +53,7 @@ class Contests:
         self._words = {trio: words.copy() for trio, words in state.words.items()}
         self._marked_ms = state.marked_ms
         self.unheard_until_ms = state.unheard_until_ms
-        self.shipped_ms = self._shipped_by_all_ms()
+        self.shipped_ms = min(map(self._shipped_by_trio_ms, self._words.values()), default=FOREVER_MS)
 
     def state(self) -> ContestsState:
         words = {trio: words.copy() for trio, words in self._words.items()}
@@ -89,7 +90,7 @@ class Contests:
             last = words.pop(mark.recorder, None)
             shipped_ms = mark.shipped_ms or mark.through_ms
             heard_ms = self._marked_ms - max(newest_ms - shipped_ms, 0)
-            if not mark.is_closing and shipped_ms < FOREVER_MS:  # Else it hears no peer, and cannot tell.
+            if not mark.is_closing:
                 words[mark.recorder] = _Word(shipped_ms, max(heard_ms, last.heard_ms) if last else heard_ms)
         since_ms = self._marked_ms - SILENT_AFTER_MS
         for trio, words in list(self._words.items()):
@@ -97,15 +98,19 @@ class Contests:
                 del words[name]
             if not words:
                 del self._words[trio]
-        if not all(trio in self._words for trio in open_trios if quorum_of(trio) > 1):
+        by_trio_ms = {trio: self._shipped_by_trio_ms(words) for trio, words in self._words.items()}
+        if any(by_trio_ms.get(trio, FOREVER_MS) == FOREVER_MS for trio in open_trios if quorum_of(trio) > 1):
             self.unheard_until_ms = max(
                 self.unheard_until_ms, max(newest_ms, mark.through_ms) + _MARKS_TRAIL_MS
             )
-        before_ms, shipped_ms = self.shipped_ms, self._shipped_by_all_ms()
+        before_ms, shipped_ms = self.shipped_ms, min(by_trio_ms.values(), default=FOREVER_MS)
         self.shipped_ms = shipped_ms
         if shipped_ms > before_ms:
             for claim in [each for each in self._claims.values() if each.at_ms <= shipped_ms]:
                 del self._claims[claim.call]
 
-    def _shipped_by_all_ms(self) -> int:
-        return min((max(words.values()).shipped_ms for words in self._words.values()), default=FOREVER_MS)
+    def _shipped_by_trio_ms(self, words: dict[str, _Word]) -> int:
+        """A recorder that hears no peer says `FOREVER_MS`, which counts only once the others have missed a mark."""
+        since_ms = self._marked_ms - _MISSED_AFTER_MS
+        fresh = [each for each in words.values() if each.shipped_ms < FOREVER_MS and each.heard_ms > since_ms]
+        return max(fresh or words.values()).shipped_ms

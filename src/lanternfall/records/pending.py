@@ -15,7 +15,12 @@ from lanternfall.records.outcome import is_receipt
 from lanternfall.records.verdicts import Verdict, decode_verdicts
 
 ENDED = 1 << 64  # Added to a fact's step, this orders the facts of a leg as `legs_of` does.
+CALL_BYTES = 4  # So much of a call's digest is kept for a page outside memory.
 _LIST = b"\xdd"  # In MessagePack, this and a length begin an array.
+
+
+def call_end(call: bytes) -> bytes:
+    return call[-CALL_BYTES:].rjust(CALL_BYTES, b"\0")
 
 
 class Pending(Struct, gc=False):
@@ -146,6 +151,13 @@ class Page:
             else None
         )
         return min(each.arrived_ms for each in requests), ended_ms, span
+
+    def waiting_calls(self) -> bytes | None:
+        """Returns the ends of the calls that its tries have not claimed. Running ones would be too many to name."""
+        tries = [each for each in self.pending.values() if each.call and each.completed_tokens is None]
+        if self.decided or any(each.order is not None and each.order < ENDED for each in tries):
+            return None
+        return b"".join([call_end(each.call) for each in tries])
 
     def knows(self, requests: Iterable[RequestRef | Verdict]) -> bool:
         """Whether it can tell which of them are settled."""

@@ -43,6 +43,7 @@ from lanternfall.records.retirements import (
     tag_of,
 )
 from lanternfall.records.traces import decode_traces, each_trace, trace_of
+from lanternfall.records.unread import UnreadPages
 from lanternfall.records.verdicts import MAX_DOUBT_MS, Verdict, decode_verdicts, due_of, verdict_of
 from lanternfall.records.waivers import Calls, Waivers
 
@@ -91,8 +92,7 @@ class Settler:
         self.now_ms = self.coverage.newest_ms
         self.covered_ms = 0  # How far every trio's marks have got, though there may be gaps behind that.
         self.open_pages = {number: page.from_store() for number, page in start.open_pages.items()}
-        # A page stays due while it has a completion with no receipt, so any that memory lacks are in these.
-        self._unread_pages = {number for number, page in self.open_pages.items() if not page.covered_ms}
+        self._unread = UnreadPages(self.open_pages)
         self.uncounted: list[
             tuple[int, Verdict]
         ] = []  # First verdicts, with their entries' sequence numbers.
@@ -266,7 +266,7 @@ class Settler:
         """Takes a page's facts and verdicts up to `through`, in order, and its traces."""
         if number in self._pages:
             self._drop(number)
-        self._unread_pages.discard(number)
+        self._unread.discard(number)
         unsettled_ms = self._schedulers.unsettled_since_ms(number, history.dropped_through or self.through)
         entries, since_ms = history.entries, min(whole_since_ms(history, self._horizons), unsettled_ms)
         page = self._pages[number] = Page(number, self.through + 1, since_ms, self.now_ms, is_loading=True)
@@ -420,11 +420,15 @@ class Settler:
         due = [
             number
             for number, opened in self.open_pages.items()
-            if (self._is_due(opened) or not (opened.ended_ms or number in self._pages))
+            if (
+                self._is_due(opened)
+                or number in self._unread.wanted
+                or not (opened.ended_ms or number in self._pages)
+            )
             and not self._is_asleep(number)
             and max(self._undecidable_before(number), self._counted.through) <= self.through
         ]
-        return sorted(due, key=lambda number: number not in self._unread_pages)
+        return sorted(due, key=lambda number: number not in self._unread.wanted)
 
     def decide(self, number: int) -> dict[str, bytes]:
         """Returns the verdicts that are due, packed and by request. Each comes once, and so must be appended."""
@@ -616,6 +620,7 @@ class Settler:
     def _note_first_end(self, number: int, page: Page) -> None:
         if (opened := self.open_pages.get(number)) and not opened.ended_ms:
             opened.arrived_ms, opened.ended_ms, opened.held_up = page.first_times()
+            opened.calls = page.waiting_calls()
 
     def _is_asleep(self, number: int) -> bool:
         shipped_ms, covered_ms = self._asleep.get(number, (0, 0))
@@ -854,7 +859,9 @@ class Settler:
         is_news = found.call and not pending.has_claimed and self._waivers.note_waiting(found, due_ms)
         if found.call and found.status != "completed":
             self._waivers.expect_no_claim(found.deciding.request.id)
-            may_be_repeat = is_news or self._unread_pages or self._waivers.may_be_claimed(found.call)
+            may_be_repeat = (
+                self._unread.may_have(found.call) or is_news or self._waivers.may_be_claimed(found.call)
+            )
             may_be_repeat = may_be_repeat or self._waivers.tries.outranks_an_earlier(
                 found.deciding.request.id, found.call
             )
