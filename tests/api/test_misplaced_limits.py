@@ -4,6 +4,8 @@ import json
 
 import pytest
 
+from lanternfall.api.errors import ApiError
+from lanternfall.api.options.body import read_fields
 from tests.api.rig import FLEET
 
 pytestmark = pytest.mark.virtual_time
@@ -49,6 +51,33 @@ def saying(*blocks, role="user"):
     return [{"role": role, "content": list(blocks)}]
 
 
+def nested_places(geo):
+    key, text = {"inference_geo": geo}, {"type": "text", "text": '{"inference_geo": "asia"}'}
+    return [
+        *[(path, "metadata", key) for path in BODIES],
+        (MESSAGES, "metadata", {"user_id": json.dumps({"dataResidency": geo})}),
+        (CHAT, "stream_options", key),
+        *[(path, "messages", [HI[0] | key]) for path in (CHAT, MESSAGES)],
+        (CHAT, "messages", [HI[0] | {"additional_kwargs": {"Inference-Geo": geo}}]),
+        (MESSAGES, "messages", saying(text | key)),
+        (RESPONSES, "input", [HI[0] | key]),
+    ]
+
+
+async def test_so_is_one_in_a_label_or_a_message(site):
+    for path, name, value in nested_places("asia"):
+        assert await refused_field(site, path, {name: value}) == name
+    for path, name, value in nested_places("global"):
+        assert await refused_field(site, path, {name: value}) is None
+
+
+def test_one_that_only_repeats_the_bodys_own_is_not():
+    for _, name, value in nested_places("asia"):
+        assert read_fields(json.dumps({"inference_geo": "asia", name: value}).encode())
+        with pytest.raises(ApiError):
+            read_fields(json.dumps({"inference_geo": "eu", name: value}).encode())
+
+
 def places_for(control):
     text = {"type": "text", "text": '"ttl"'} | control
     result = {"type": "tool_result", "tool_use_id": "a", "content": [text]}
@@ -73,4 +102,6 @@ async def test_a_ttl_that_no_cache_keeps_to_is_refused_and_a_plain_mark_is_not(s
 async def test_a_tools_input_is_only_data(site):
     data = {"cache_control": {"ttl": 60}, "inference_geo": "asia"}
     call = {"type": "tool_use", "id": "a", "name": "configure", "input": data}
-    assert await refused_field(site, MESSAGES, {"messages": HI + saying(call, role="assistant")}) is None
+    tools = [{"name": "configure", "input_schema": {"properties": {"inference_geo": {"type": "string"}}}}]
+    fields = {"messages": HI + saying(call, role="assistant"), "tools": tools}
+    assert await refused_field(site, MESSAGES, fields) is None

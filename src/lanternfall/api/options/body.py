@@ -9,6 +9,7 @@ from typing import Any, NamedTuple, TypeVar
 import msgspec
 
 from lanternfall.api.errors import ApiError, invalid, unsupported
+from lanternfall.api.options import geographies
 from lanternfall.api.options.sizes import check_structure
 
 T = TypeVar("T")
@@ -44,6 +45,7 @@ def read_fields(body: bytes | bytearray, window_tokens: int = 0) -> Fields:
         raise ApiError(400, "invalid_json", "The body must be a JSON object.")
     if b'"ttl"' in body:  # Few bodies have that, so few are walked.
         _refuse_cache_lifetimes(fields)
+    geographies.refuse_nested(fields, body, _NEVER_READ)
     return without_nulls(fields) if None in fields.values() else fields
 
 

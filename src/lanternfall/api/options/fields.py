@@ -4,7 +4,6 @@ An option is honoured, passed on to a real engine, or refused by name. One that 
 silently ignored.
 """
 
-import re
 import sys
 from collections.abc import Collection, Iterator
 from contextlib import suppress
@@ -15,7 +14,8 @@ from typing import Annotated, Any, Literal, get_args
 import msgspec
 from msgspec import UNSET, Meta, Struct, UnsetType
 
-from lanternfall.api.errors import invalid, unsupported
+from lanternfall.api.errors import invalid
+from lanternfall.api.options import geographies
 from lanternfall.api.options.body import (
     NO_CACHE_LIFETIME,
     Fields,
@@ -63,14 +63,6 @@ _PASSED_ON: dict[str, tuple[Any, ...]] = {
 _LIMITS_ON_REASONING = {"include_reasoning", "reasoning_effort", "thinking_token_budget"}
 _PROMPT_LOGPROBS = "the logprobs of a prompt take memory that no pod has reserved, and can kill its engine"
 _NO_SEARCH = "tokens are sent as they are made, so no reply is chosen from several"
-_OTHER_GEO_NAMES = "data_residency", "allowed_model_region"  # In OpenAI's SDKs, and in LiteLLM.
-_NOT_THE_GEO = Refused("a geography must be `inference_geo`, at the top of the body", (ANY_GEO,))
-# To drop a geography would send content outside it. So one is found at any depth of an unknown field, with any
-# separator, and also in JSON that is in a string.
-_ANY_GEO = re.compile(
-    rb'(%b)\\*"\s*:(?!\s*(null|false|\[\]|\{\}|\\*"(%b)?\\*"))'
-    % ("|".join(("inference_geo", *_OTHER_GEO_NAMES)).replace("_", "[-_. ]?").encode(), ANY_GEO.encode())
-)
 _REFUSED = {
     **dict.fromkeys(("use_beam_search", "early_stopping"), Refused(_NO_SEARCH, (False,))),
     **dict.fromkeys(("best_of", "length_penalty"), Refused(_NO_SEARCH, (1,))),
@@ -97,7 +89,7 @@ _REFUSED = {
         Refused("a reply does not describe its prompt, which /tokenize shows", (False, 0)),
     ),
     **dict.fromkeys(("moderation", "web_search_options"), Refused("only the named model is run")),
-    **dict.fromkeys(_OTHER_GEO_NAMES, _NOT_THE_GEO),
+    **dict.fromkeys(geographies.OTHER_NAMES, Refused(geographies.MISPLACED, (ANY_GEO,))),
     **dict.fromkeys(
         ("extra_body", "extraBody"), Refused("only an SDK unwraps it, so put its fields at the top", ({},))
     ),
@@ -249,7 +241,7 @@ def read_options(fields: Fields, size_bytes: int, *, samples: bool = False) -> R
         del given["best_of"]
     check_refused(given, _REFUSED)
     if unknown := fields.keys() - KNOWN_FIELDS:
-        _refuse_geographies(fields, unknown)
+        geographies.refuse_in_fields(fields, unknown)
         unknown -= _DERIVED
     asking = [
         name
@@ -298,12 +290,6 @@ def _in_its_type(name: str, value: Any) -> Any:
         with suppress(msgspec.ValidationError):
             return msgspec.convert(value, _TYPES[name], strict=False)
     return int(value) if type(value) is float and value.is_integer() and abs(value) < 2**53 else value
-
-
-def _refuse_geographies(fields: Fields, unknown: Collection[str]) -> None:
-    for name in sorted(unknown):
-        if _ANY_GEO.search(msgspec.json.encode({name: fields[name]}).lower()):
-            raise unsupported(name[:100], _NOT_THE_GEO.why)
 
 
 def _refuse_deep_json(options: RequestOptions, levels_left: int) -> None:
