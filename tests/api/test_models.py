@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 from collections import Counter
 from hashlib import sha256
 from itertools import product
@@ -22,6 +23,7 @@ from lanternfall.config.errors import InputError
 from lanternfall.config.models import Model
 from lanternfall.protocol import reference
 from lanternfall.protocol.node import ClusterConfig
+from lanternfall.runtime.tls import key_for
 from tests.api.rig import FLEET, TOKENIZER, completion, tenant
 
 OLD, NEW = Model(name="lanternfall"), Model(name="maker/v2")
@@ -251,3 +253,12 @@ async def test_a_stranger_cannot_tell_a_private_model_from_none(site, adas, publ
     assert {name for name in (OLD.name, "secret") if await answer_to(name) != wrong} == public
     assert (wrong[0], (await answer_to(None))[0]) == (404, 200)
     assert (await answer_to("secret", authorization="Bearer ada"))[0] == 200
+
+    async def labels_for(key):
+        page = (await site.http.get(f"{site.url}/metrics", headers={"authorization": f"Bearer {key}"})).text
+        return set(re.findall(r'(?:model_name|request_model)="(.*?)"', page))
+
+    labels = await labels_for("none")
+    assert (len(labels), labels & {OLD.name, "secret"}, await labels_for("ada")) == (2, public, labels)
+    for purpose in ("operator", "dashboard"):
+        assert await labels_for(key_for(purpose, site.core.config.secret)) == {OLD.name, "secret"}

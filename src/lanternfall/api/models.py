@@ -172,9 +172,8 @@ class ModelDirectory:
     ) -> ApiModel:
         """`allowed` has the only names that the tenant may ask for, here and below. No tenant is told of none."""
         named, aliases, fleet = self._offering
-        first = next(iter(named))
-        name = first if options.model is None else options.model
-        if not (tenant or options.model is None or self._is_public(name, name == first)):
+        name = next(iter(named)) if options.model is None else options.model
+        if not (tenant or options.model is None or self.is_public(name)):
             raise replace(_NOT_PUBLIC)
         if allowed and name not in allowed:
             raise self._not_found(allowed)
@@ -191,6 +190,9 @@ class ModelDirectory:
         if name not in named:
             raise self._not_found(allowed) if tenant else replace(_NOT_PUBLIC)
         return named[name]
+
+    def is_public(self, name: str) -> bool:
+        return self._is_public(name, name == next(iter(self._offering.named)))
 
     def still_allows(
         self, model: ApiModel, allowed: Collection[str] | None, residency: Residency | None

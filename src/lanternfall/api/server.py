@@ -67,6 +67,7 @@ from lanternfall.protocol.identity import ServedModel
 from lanternfall.protocol.interfaces import ANY_OTHER
 from lanternfall.records.service import Records
 from lanternfall.runtime.process import allow_many_files
+from lanternfall.runtime.telemetry import pseudonym_of
 from lanternfall.runtime.tls import key_for, listen
 
 if TYPE_CHECKING:
@@ -169,7 +170,7 @@ class ApiServer:
             if any(model.abilities.renders_chats for model in fleet.model_named.values())
             else None
         )
-        self._rendered_metrics, self._rendered_s = b"", float("-inf")
+        self._rendered_metrics: dict[bool, tuple[bytes, float]] = {}  # By whether it names private models.
         self._routes = {
             b"/v1/models": Route(b"GET", Access.TENANT, self._list_models),
             _MODEL_PATH: Route(b"GET", Access.TENANT, self._show_model),
@@ -604,10 +605,17 @@ class ApiServer:
 
     def _show_metrics(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
         """Scrapes that have to queue share one rendering, so that a flood of them does not starve Prometheus."""
-        now_s = time.monotonic()
-        if not connection.quota.cpu.waiting or now_s - self._rendered_s > _REUSE_METRICS_S:
-            self._rendered_metrics, self._rendered_s = self._metrics.render(), now_s
-        connection.respond(200, self._rendered_metrics, content_type=CONTENT_TYPE_PLAIN_0_0_4.encode())
+
+        def shown_as(name: str) -> str:
+            return name if has_key or self._models.is_public(name) else pseudonym_of(name, secret)
+
+        secret, offered = self._scheduler.config.secret, http.headers.get(b"authorization", b"")
+        keys = self._operator, f"Bearer {key_for('dashboard', secret)}".encode()
+        has_key, now_s = any(hmac.compare_digest(offered, key) for key in keys), time.monotonic()
+        page, rendered_s = self._rendered_metrics.get(has_key, (b"", -inf))
+        if not connection.quota.cpu.waiting or now_s - rendered_s > _REUSE_METRICS_S:
+            page, _ = self._rendered_metrics[has_key] = self._metrics.render(shown_as), now_s
+        connection.respond(200, page, content_type=CONTENT_TYPE_PLAIN_0_0_4.encode())
 
     def _show_usage(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
         export = partial(

@@ -5,6 +5,7 @@ them at a scrape, between two events. So a request pays nothing for them, and th
 Labels take only values that the fleet file bounds: never a tenant's text or a request's id.
 """
 
+import hmac
 from collections import Counter
 from collections.abc import Iterator, Mapping
 from typing import Any
@@ -62,6 +63,11 @@ class CoreMetrics(Collector):
                 yield from _of_controller(controller)
 
 
+def pseudonym_of(model: str, secret: bytes) -> str:
+    """Labels a model whose name a caller with no key may not learn."""
+    return "private-" + hmac.new(secret, b"model label " + model.encode(), "sha256").hexdigest()[:12]
+
+
 def _of_fleet(fleet: Fleet) -> Iterator[Metric]:
     """By these, an alert tells what is missing from what the fleet does not have."""
     yield gauge("fleet_controllers", "Controllers in the fleet file.", fleet.controllers)
@@ -107,6 +113,8 @@ def _of_scheduler(scheduler: Scheduler) -> Iterator[Metric]:
 
 def _of_pod(pod: Pod) -> Iterator[Metric]:
     load, usage, model = pod.reporter.load(), pod.usage(), pod.model.name
+    if len(pod.config.fleet.model_named) > 1:  # Only schedulers know which names are private.
+        model = pseudonym_of(model, pod.config.secret)
     occupancy = pod.engine.occupancy()
     held = round(occupancy.held - occupancy.planned, 9)
     meaning = "KV cache held by requests; 1 is full."

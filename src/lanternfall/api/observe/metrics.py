@@ -157,13 +157,13 @@ class Metrics:
     def count_response(self, status: int) -> None:
         self._responses[status] += 1
 
-    def render(self) -> bytes:
-        return generate_latest(REGISTRY) + "".join(self._lines()).encode()
+    def render(self, shown_as: Callable[[str], str] = str) -> bytes:
+        return generate_latest(REGISTRY) + "".join(self._lines(shown_as)).encode()
 
-    def _lines(self) -> Iterator[str]:
+    def _lines(self, shown_as: Callable[[str], str]) -> Iterator[str]:
         self.count_open_streams()
-        models = [(_quoted(name), each) for name, each in self.of_model.items()]
-        own = _quoted(self._label)
+        models = [(_quoted(shown_as(name)), each) for name, each in self.of_model.items()]
+        own = _quoted(shown_as(self._label))
 
         def of_models(attribute: str) -> list[tuple[str, Any]]:
             return [(model, getattr(each, attribute)) for model, each in models]
