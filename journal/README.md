@@ -1066,6 +1066,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A recount left out long requests, and read the whole log](bugs/bug-a-recount-drops-long-requests.md)
 - [A recount tried every file in cold storage](bugs/bug-a-recount-tries-all-of-cold-storage.md)
 - [A restore succeeded though its bucket refused the latest keys](bugs/bug-a-refused-restore-succeeds.md)
+- [A reply broke its schema, and completed as good](bugs/bug-a-reply-broke-its-schema.md)
 - [A reply did not wait for the only pod with the plugin to restart](bugs/bug-a-reply-did-not-wait-for-the-plugins-pod.md)
 - [A reserved pod was retired to make way for a need](bugs/bug-a-reserved-pod-made-way-for-a-need.md)
 - [A controller that restarted retired the only large pod](bugs/bug-a-restarted-controller-forgot-needs.md)
@@ -1143,6 +1144,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Long prompts rented only one large pod, however many were refused](bugs/bug-long-prompts-rented-one-large-pod.md)
 - [A second lost boot, or a dead pod beside a dead scheduler, got no stand-in](bugs/bug-lost-machines-got-no-stand-in.md)
 - [Marks waited for a read of every mark](bugs/bug-marks-waited-for-a-read-of-every-mark.md)
+- [Metrics named private models to anybody](bugs/bug-metrics-named-private-models.md)
 - [A model was started outside its regions](bugs/bug-model-started-outside-its-regions.md)
 - [A full fleet retired and started the same machine again and again](bugs/bug-needs-traded-one-place-for-ever.md)
 - [A tenant's new requests cancelled its streams that were about to resume](bugs/bug-new-requests-cancelled-streams-that-were-resuming.md)

@@ -18,4 +18,4 @@
 
 **Cost.** One more call of up to eight tokens, only for such a schema. Two engines of a model can have different backends, so one may refuse what the other serves.
 
-**What is left.** A tool that is not `strict` is not checked. Nor are keywords that vLLM itself leaves to xgrammar though it ignores them, such as `not`. An engine on which its operator or another client has chosen outlines is refused only the schemas that xgrammar lacks too.
+**What is left.** A tool that is not `strict` is not checked. The keywords that vLLM leaves to a backend which ignores them are now [caught in the reply](bug-a-reply-broke-its-schema.md).

@@ -29,6 +29,12 @@ FROM_FIVE = {"type": "integer", "minimum": 5, "maximum": 7}  # Outlines would sa
 FOR_OUTLINES = PLAIN | {
     "$defs": {"a": OBJECT | {"properties": {"b": PLAIN}, "patternProperties": {"^a$": PLAIN}}}
 }
+ONE = {"const": 1}
+IGNORED_BY_XGRAMMAR = [
+    *(ONE | more for more in ({"not": ONE}, {"if": ONE, "then": False}, {"minimum": 2}, TEXT)),
+    {"oneOf": [ONE, ONE]},
+    {"$defs": {"a": ONE}, "$ref": "#/$defs/a", "minimum": 2},
+]
 SCHEMAS = [
     *(PLAIN, SHORT_WORD, FOR_GUIDANCE, NOT_FOR_GUIDANCE, {"allOf": [TEXT]}, TEXT | {"maxLength": 5}),
     *(TEXT | {"format": "date"} | more for more in ({}, {"minLength": 12})),
@@ -90,6 +96,11 @@ def test_each_reply_keeps_to_its_schema_or_is_refused(
             assert "error" not in answer, answer
             (choice,) = answer["choices"]
             jsonschema.validate(json.loads(choice["message"]["content"]), schema)
+        if parsers != ["--reasoning-parser=qwen3"] and FOR_OUTLINES not in served:  # It has xgrammar.
+            for schema in IGNORED_BY_XGRAMMAR:
+                assert answer_to(formatted(schema))["error"]["code"] == "schema_broken", schema
+            answer = answer_to({"structured_outputs": {"regex": "(?i)yes"}})
+            assert "cannot compile" in answer["error"]["message"]
         for schema in refused:
             assert "cannot enforce" in answer_to(formatted(schema))["error"]["message"]
         if parsers == FLAGS[:4]:

@@ -104,6 +104,8 @@ def choice_for(
 ) -> dict[str, Any]:
     """The event for those tokens of a reply. In a chat five are reasoning, and each twenty after them a call."""
     words = [f"{spelling}{token}é" for token in tokens]
+    if "says" in body:  # An answer, or in a chat the arguments of one call. It takes two tokens.
+        words = [""] * (len(tokens) - 2) + [body["says"][:1], body["says"][1:]]
     ending, cause = ending_of({"prompt": []} | body, tokens) if end == len(tokens) else (None, None)
     if end == len(tokens) > 5 and "messages" in body:
         ending = "tool_calls"
@@ -518,6 +520,8 @@ class FakeVllm:
             self.compiling += 1
             await (self.compiled.wait() if self.compiled else asyncio.sleep(0))
             self._grammars.add(grammar)
+        if self.backend == "xgrammar" and "(?i)" in repr(body.get("structured_outputs")):
+            return _one_event(_error("Internal server error", code=500))
         if is_trial and body.get("stream") and (ending := self._ending_under_grammar(body)):
             return _one_event({"choices": [ending]})
         if is_probe and body.get("stream"):

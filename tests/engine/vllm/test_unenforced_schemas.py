@@ -7,6 +7,7 @@ import pytest
 
 from lanternfall.engine.vllm.schemas import schemas_of
 from lanternfall.protocol.sampling import Passthrough
+from tests.api.rig import completion
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 
 PLAIN = {"type": "string"}
@@ -55,12 +56,24 @@ async def test_no_clients_schema_gives_an_engine_with_a_tool_parser_a_backend_th
     assert (answer["error"]["code"], rig.engines[0].backend) == ("engine_rejected", "xgrammar")
 
 
+async def test_a_regex_that_the_engines_backend_cannot_compile_is_refused(rig):
+    rig.set_all(backend="xgrammar")
+    heard = await (await rig.start()).open(completion(structured_outputs={"regex": "(?i)yes"}, stream=False))
+    error = heard.response.json()["error"]
+    assert (heard.response.status_code, error["param"]) == (400, "structured_outputs")
+    assert "cannot compile" in error["message"]
+
+
 NAMED = {"tool_choice": {"type": "function", "function": {"name": "b"}}}
 CASES = {
     "in a string": ({"structured_outputs": {"json": json.dumps(FOR_GUIDANCE)}}, "structured_outputs"),
     "in a tag": (
         {"structured_outputs": {"structural_tag": json.dumps({"format": FOR_GUIDANCE})}},
         "structured_outputs",
+    ),
+    "in a tag, whose reply nobody validates": (
+        {"response_format": {"type": "structural_tag", "format": {"json_schema": {"not": PLAIN}}}},
+        "response_format",
     ),
     "in a strict tool": (
         {"tools": [tool(PLAIN), tool({"$defs": {"a": FOR_GUIDANCE}}, strict=True)]},

@@ -188,6 +188,7 @@ class RemoteEngine(Engine[RemoteSequence]):
         finally:
             self._health.lease.stop()
             self._silence.stop()
+            self._requests.validation.close()
             for sequence in self._sequences:
                 sequence.abort()
                 sequence.close_files()

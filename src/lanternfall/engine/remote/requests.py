@@ -31,6 +31,7 @@ from lanternfall.engine.remote.sequence import (
     needs_seed,
     sampling_of,
 )
+from lanternfall.engine.remote.validation import Validation
 from lanternfall.protocol.images import has_marks
 from lanternfall.protocol.node import NodeIO
 from lanternfall.protocol.reply import ENGINE_DIED, Delta
@@ -87,6 +88,7 @@ class EngineRequests:
 
     def __post_init__(self) -> None:
         self._grammars = GrammarQueue(self._client)
+        self.validation = Validation()
         self._has_met_stranger = False
 
     async def run(self, sequence: RemoteSequence, work: Callable[[], Awaitable[None]]) -> None:
@@ -240,7 +242,12 @@ class EngineRequests:
                         )
                     if output.tokens or output.delta or output.ends_prefill or output.end != GOES_ON:
                         replayed.finish()
-                        self._take(sequence, continuation.new_tokens(output), output)
+                        new_tokens = continuation.new_tokens(output)
+                        if passthrough and output.delta and output.end != GOES_ON:
+                            await self.validation.check(
+                                reply.tenant, passthrough, [*sequence.deltas, output.delta]
+                            )
+                        self._take(sequence, new_tokens, output)
                         sequence.is_catching_up = continuation.is_catching_up and not sequence.is_whole
                     if output.end == GOES_ON:
                         length = prompt_tokens if output.ends_choice else length + len(output.tokens)

@@ -383,7 +383,18 @@ class VllmClient(EngineClient):
     async def compile_grammar(self, passthrough: Passthrough) -> None:
         demands = await self.before_grammar(passthrough)
         at_once = schemas.AT_ONCE if demands.forbids_silence else {}
-        ending, _ = await self._try_grammar(passthrough, at_once)
+        try:
+            ending, _ = await self._try_grammar(passthrough, at_once)
+        except EngineFailed:  # The grammar is at fault if another then compiles, and this one fails again.
+            if not demands.own_grammar:
+                raise
+            await self._has_guidance(passthrough)
+            try:
+                ending, _ = await self._try_grammar(passthrough, at_once)
+            except EngineFailed:
+                if await self.has_died():
+                    raise
+                raise demands.uncompiled() from None
         was_silent = bool(at_once) and ending == "stop"
         if demands.gap or was_silent:
             demands.check(has_guidance=await self._has_guidance(passthrough), was_silent=was_silent)
@@ -391,7 +402,7 @@ class VllmClient(EngineClient):
     async def before_grammar(self, passthrough: Passthrough) -> schemas.Schemas:
         """Keeps that request's grammar from giving the engine a backend that would harm others: see `schemas`."""
         demands = schemas.schemas_of(passthrough)
-        may_choose = demands.gap or demands.has_own_grammar
+        may_choose = demands.gap or demands.own_grammar
         if may_choose and self.chat_route.parses_tools and not self._has_forced_a_call:
             try:
                 await self._try_grammar(replace(passthrough, chat=True, fields=schemas.A_FORCED_CALL), {})

@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from lanternfall.engine.remote.errors import EngineError
+from lanternfall.engine.remote.validation import Promised, member, parsed
 from lanternfall.protocol.reply import EngineFailure
 from lanternfall.protocol.sampling import Passthrough
 
@@ -30,6 +31,7 @@ PROBE = {
 }
 _CLOCK = {"type": "function", "function": {"name": "clock", "parameters": {"type": "object"}}}
 A_FORCED_CALL = msgspec.json.encode(GREETING | {"tools": [_CLOCK], "tool_choice": "required"})
+_IGNORED = "not", "if", "dependentRequired", "dependentSchemas", "dependencies"
 _DATA = frozenset({"const", "default", "enum", "examples", "example"})
 _OF_NAMES = frozenset({"$defs", "definitions", "dependentSchemas", "patternProperties", "properties"})
 
@@ -47,7 +49,10 @@ class Schemas(NamedTuple):
     gap: Gap | None
     forbids_silence: str  # The field by which an empty reply would be wrong, if there is one.
     would_take_outlines: bool
-    has_own_grammar: bool  # Beside any that a parser makes of its tools.
+    own_grammar: str  # The field that has one, beside any that a parser makes of its tools.
+
+    def uncompiled(self) -> EngineError:
+        return _refusal(self.own_grammar, "cannot compile this grammar")
 
     def check(self, *, has_guidance: bool, was_silent: bool) -> None:
         if has_guidance and was_silent:
@@ -65,36 +70,26 @@ def schemas_of(passthrough: Passthrough) -> Schemas:
     """The fields may have any shape, since it is the engine that checks them."""
     fields = msgspec.json.decode(passthrough.fields)
     form, outputs, choice = map(fields.get, ("response_format", "structured_outputs", "tool_choice"))
-    schema, tag = (_parsed(_member(outputs, name)) for name in ("json", "structural_tag"))
-    named = _member(_member(choice, "function"), "name")
-    strict_tools = [
-        _member(function, "parameters")
-        for function in [_member(tool, "function") for tool in fields.get("tools") or ()]
-        if _member(function, "strict") and choice != "none" and named in (None, _member(function, "name"))
-    ]
+    schema, tag = (parsed(member(outputs, name)) for name in ("json", "structural_tag"))
+    strict_tools = list(Promised.of(passthrough).strict_tools.values())
     held = {"response_format": form, "structured_outputs": [schema, tag], "tools": strict_tools}
-    gaps = (Gap(name, _lacked_in(each)) for name, value in held.items() for each in _objects_in(value))
+    gaps = [Gap(name, _lacked_in(each)) for name, value in held.items() for each in _objects_in(value)]
+    # No reply is validated against a tag, since nothing says which part of it a schema governs.
+    tags = {"response_format": member(form, "type") == "structural_tag" and form, "structured_outputs": tag}
+    for name, value in tags.items():
+        gaps += [Gap(name, f"`{key}`") for each in _objects_in(value) for key in _IGNORED if key in each]
     binding = {
-        "tools": named or choice == "required",
-        "response_format": _member(form, "type") == "json_schema",
+        "tools": member(choice, "function", "name") or choice == "required",
+        "response_format": member(form, "type") == "json_schema",
         "structured_outputs": schema is not None,
     }
-    plain = list(_objects_in([_member(form, "json_schema"), schema]))
+    plain = list(_objects_in([member(form, "json_schema"), schema]))
     return Schemas(
         next((gap for gap in gaps if gap.keywords), None),
         next(filter(binding.get, binding), ""),
         any("patternProperties" in each for each in plain) and any(map(_lacked_in, plain)),
-        bool(outputs or form),
+        "structured_outputs" if outputs else "response_format" * bool(form),
     )
-
-
-def _member(value: Any, name: str) -> Any:
-    return value.get(name) if isinstance(value, dict) else None
-
-
-def _parsed(value: Any) -> Any:
-    """A scheduler has checked that such a string is JSON."""
-    return msgspec.json.decode(value) if isinstance(value, str) else value
 
 
 def _objects_in(value: Any) -> Iterator[dict[str, Any]]:
