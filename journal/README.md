@@ -1058,6 +1058,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A missed batch waited for a holder that lacked it](bugs/bug-a-missed-batch-waited-for-a-holder-that-lacked-it.md)
 - [A model that was just published answered 503 for three seconds](bugs/bug-a-new-model-could-not-be-waited-for.md)
 - [A new region was retired with no hole](bugs/bug-a-new-region-was-retired-with-no-hole.md)
+- [A new settler billed a try before it had loaded its rival](bugs/bug-a-new-settler-billed-a-try-before-its-rival.md)
 - [A new settler stood still on a slow store](bugs/bug-a-new-settler-stood-still-on-a-slow-store.md)
 - [A stream that was made during a cold start kept a store node out for ever](bugs/bug-a-new-stream-keeps-a-node-out.md)
 - [A passthrough died with its pod while its client was away, even with the plugin](bugs/bug-a-passthrough-died-with-its-pod-while-its-client-was-away.md)
