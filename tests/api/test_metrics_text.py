@@ -23,7 +23,7 @@ def metrics_of(models):
 
 def test_it_is_what_the_library_would_write_whatever_a_model_is_called():
     names = ["plain", 'a "b" \\n\\ \n', "100%d {x} é"]
-    text = "".join(metrics_of(names)._lines())
+    text = "".join(metrics_of(names)._lines(str))
     families = list(text_string_to_metric_families(text))
     assert generate_latest(SimpleNamespace(collect=lambda: families)).decode() == text
     values = {(s.name, *s.labels.values()): s.value for family in families for s in family.samples}
