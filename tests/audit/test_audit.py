@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from tools.audit import client, judge, outcomes, streams, tenants, watch
+from tools.audit import bills, client, judge, outcomes, streams, tenants, watch
 from tools.audit.faults import BLACKOUT
 from tools.audit.oracle import Oracle, state_of
 from tools.audit.record import Attempt, Bookmark, Chunk, Exchange, Fault, Lookup, Reading, Record
@@ -63,7 +63,8 @@ def freeze(record, name, from_s, until_s, cause="a fault"):
 
 
 def broken(record):
-    found = judge.findings(record).items()
+    """Most records here have no totals."""
+    found = [(promise, lines) for promise, lines in judge.findings(record).items() if lines != [bills.UNREAD]]
     return {
         promise for promise, lines in found if any(not line.startswith(streams.EXCUSED) for line in lines)
     }
@@ -345,3 +346,7 @@ def test_the_honest_tenants_request_is_good_only_if_exact_whole_and_on_time(spoi
         made.chunks = [replace(chunk, at_s=chunk.at_s / 10) for chunk in made.chunks]
     spoil(*exchange.attempts)
     assert tenants.fault_of(exchange) == fault
+
+
+def test_a_run_that_never_read_the_totals_does_not_pass():
+    assert judge.print_findings(judge.findings(honest())) == 1

@@ -10,10 +10,10 @@ from time import monotonic
 from tools.audit.causes import hindered
 from tools.audit.outcomes import final_outcome
 from tools.audit.record import Exchange, Record
-from tools.audit.streams import EXCUSED
 from tools.audit.traffic import Traffic
 
 COUNTED_WITHIN_S = 120  # Of a request's becoming final.
+UNREAD = "the run ended before it read the totals"
 _TOTALS = ("requests", "prompt_tokens", "cached_tokens", "completion_tokens")
 _ASK_EVERY_S = 2
 _LOOKUPS_AT_ONCE = 8
@@ -57,7 +57,7 @@ async def read_bill(traffic: Traffic, opening: dict[str, int]) -> None:
 def totals_add_up(record: Record) -> Iterator[str]:
     """The exported usage is the sum of the final outcomes, each counted once."""
     if record.billed is None:
-        yield EXCUSED + "this run did not read it"
+        yield UNREAD
         return
     final, unseen, unseen_prompts = Counter[str](), Counter[str](), list[int]()
     for exchange in _sent(record):
