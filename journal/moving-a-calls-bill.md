@@ -1,6 +1,6 @@
 # Moving a call's bill
 
-**The problem.** A call's bill belongs to its first try to complete, or else to its longest. But a final answer never changes, and no verdict can wait for a try that has not begun. The campaign through the API showed that with seed 300000021: a longer try began after the first was final, and both were billed. A region that was cut off gave the same choice. We waited 15 s for it, which made every keyed call late, and then billed the wrong try all the same.
+**The problem.** A call's bill belongs to its first try to complete, or else to its longest. But a final answer never changes, and no verdict can wait for a try that has not begun. The campaign through the API showed that with seed 300000021: a longer try began after the first was final, and both were billed. A region that was cut off gave the same choice. We wait 15 s for it, and after that billed the wrong try for good.
 
 | Option | Why not |
 |---|---|
@@ -28,6 +28,15 @@ The campaign's check had also stopped asking that the rows have the longest try.
 
 **Cost.** While a trio is silent, each keyed completion takes about 110 more bytes of the table, in a ring of 131,072 for each partition. That is 24 s of 22,000 requests/s, or three hours of 50. A try that comes later than that leaves the bill under the other try's id. Each correction is kept for good, so it takes at least 1,000 tokens of credit.
 
-**What is left.** A settler of 0.4.0 drops the carriers from its checkpoint. So a try that outdoes one from before a rollback is billed beside it, as that release would do. A test of that is expected to fail.
+**A second reading** found three more faults, and a roll of live nodes one.
 
-**Tests.** `test_a_call_ends_with_the_bill_of_its_best_try_in_whatever_order_they_are_heard_of` in `tests/records/test_bills.py`. The campaign adds the corrections, and requires one bill, for the right try.
+| Fault | Fix |
+|---|---|
+| A withdrawal and a move were stored by the hours that list them, so a request with both could be refunded twice | A correction is stored by its request alone. It has a number, and says what the bill now is, so any two settlers' add up to one |
+| A withdrawal left its call with no bill | A carrier with no receipt also keeps the second-best try, which then takes the bill |
+| At 1.3 million in a tenant's hour, each of the 32 values would pass the store's 8 MiB, and stop the partition's totals | Keys form a tree, with 2,048 corrections in each. It branches by time of arrival, since a hash would have every save rewrite every key |
+| Release 0.4.0 drops the carriers from its checkpoint, so 32 calls had 33 bills after a roll back and forth | The ring's position is also in a key of its own. A settler that follows one of 0.4.0 reads the verdicts that it missed, up to 20,000 entries back |
+
+**What is left.** While 0.4.0 serves an export, that has no corrections. What it settled before its last 20,000 entries keeps the bills that it gave. To read further back would hold up the new settler's start: at full load those entries are 20 s of the log.
+
+**Tests.** `test_a_call_ends_with_the_bill_of_its_best_try_in_whatever_order_they_are_heard_of` in `tests/records/test_bills.py`. `tests/records/test_corrections.py` has their storage. The campaign adds the corrections, and requires one bill, for the right try.

@@ -23,6 +23,7 @@ from lanternfall.records.waivers import (
     FIRST_CREDIT_TOKENS,
     OVERDRAFT_TOKENS,
     OVERDRAWING_REPEATS,
+    Waivers,
 )
 from lanternfall.runtime.store import StoreAway
 from tests.records.rig import DEADLINE_MS, NOON_MS, PLAN, Rig, View, ended, opened, request
@@ -314,16 +315,31 @@ async def test_many_corrections_take_few_keys(rig):
         )
         await billed(rig)
     assert list((await corrected_bills(rig)).values()) == [2] * 200
-    assert len(await rig.table.keys_under("corrections.")) <= 32
+    assert len(await rig.table.keys_under("corrections.")) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its checkpoints drop the carriers.")
-async def test_a_bill_can_be_moved_after_a_rollback_and_another_upgrade(rig):
-    await rig.ship(unfinished("cancelled", "client_disconnected", 1, call=CALL))
-    await billed(rig)
-    checkpoint, _ = await read_checkpoint(rig.table, 0)
-    await rig.table.put("checkpoint.0", zlib.compress(pack(replace(checkpoint, carriers=b""))))
-    await rig.ship(ended(NEXT, call=CALL))
+@pytest.mark.parametrize("old_tries", [(), (0,), (1,), (0, 1)], ids=str)
+@pytest.mark.parametrize("in_a_chunk", [1, 256])
+async def test_a_call_has_one_bill_after_a_rollback_and_another_upgrade(
+    rig, monkeypatch, old_tries, in_a_chunk
+):
+    """Release 0.4.0 settles `old_tries`, and drops the carriers from the checkpoint."""
+    monkeypatch.setattr(carriers, "IN_A_CHUNK", in_a_chunk)
+    for n, end in enumerate(
+        (unfinished("cancelled", "client_disconnected", 1, call=CALL), ended(NEXT, call=CALL))
+    ):
+        await rig.ship(end)
+        head = await rig.table.get("carriers.0.head")
+        with monkeypatch.context() as old:
+            if n in old_tries:
+                old.setattr(Waivers, "_choose_carrier", lambda *_: None)
+            await billed(rig)
+        if n in old_tries:
+            rig.store.table["carriers.0.head"] = head
+        if not n or n in old_tries:
+            checkpoint, _ = await read_checkpoint(rig.table, 0)
+            dropped = replace(checkpoint, carrier_chunks=(0, 0), carriers=b"", has_carriers=False)
+            await rig.table.put("checkpoint.0", zlib.compress(pack(dropped)))
     await billed(rig)
     assert await corrected_bills(rig) == {NEXT.id: 10}
 
@@ -340,16 +356,41 @@ async def test_only_the_latest_bills_can_be_moved(rig, monkeypatch):
     assert [request(call).id in bills for call in (1, 2)] == [True, False]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A settler remembers only a call's best try.")
-async def test_a_completion_that_is_withdrawn_after_its_verdict_leaves_the_bill_to_the_next_try(rig):
+@pytest.mark.parametrize("restarts", [False, True], ids=["one settler", "a new settler each time"])
+@pytest.mark.parametrize("sent_tokens", [0, 4])
+@pytest.mark.parametrize("order", list(permutations(range(3))), ids=str)
+@pytest.mark.parametrize("ending", ["completed", "cancelled"])
+async def test_a_completion_that_is_withdrawn_after_its_verdict_leaves_the_bill_to_the_best_try(
+    rig, restarts, sent_tokens, order, ending
+):
+    runner, later = None if restarts else rig.runner(), request(1, 4, NOON_MS + 3600_000)
     await rig.ship(replace(UNSENT, call=CALL))
     for minutes in 1, 7 * 60, 7 * 60 + 15:
         await billed(rig, NOON_MS + 60_000 * minutes)
-    await rig.ship(ended(NEXT, call=CALL))
-    await billed(rig)
+    facts = [
+        replace(HUNG_UP, call=CALL, position=sent_tokens),
+        ended(later, Resumes.NEVER, ending, call=CALL, position=7, at_ms=NOON_MS + 500),
+        unfinished("cancelled", "client_disconnected", 5, NEXT, call=CALL),
+    ]
+    for n in *order, 0:
+        await rig.ship(facts[n])
+        for _ in range(2):
+            await rig.settle(runner)
+    assert await corrected_bills(rig) == {later.id: 7}
+
+
+@pytest.mark.parametrize("order", [1, -1])
+async def test_a_try_that_was_waived_beside_a_completion_is_billed_once_that_is_withdrawn(rig, order):
+    await rig.ship(
+        *[replace(UNSENT, call=CALL), unfinished("failed", "engine_error", 3, NEXT, call=CALL)][::order]
+    )
+    for minutes in 1, 7 * 60, 7 * 60 + 15, 7 * 60 + 16:
+        await billed(rig, NOON_MS + 60_000 * minutes)
+    assert await corrected_bills(rig) == {REF.id: 10}
     await rig.ship(replace(HUNG_UP, call=CALL, position=0))
     await billed(rig)
-    assert await corrected_bills(rig) == {NEXT.id: 10}
+    assert await corrected_bills(rig) == {NEXT.id: 3}
+    assert (await export_usage(rig.table, Query(to_s=NOON_MS // 1000 + 7 * 3600))).corrections == []
 
 
 async def test_tries_that_each_outdo_the_last_gain_no_more_than_the_credit(rig):

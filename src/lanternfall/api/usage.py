@@ -1,6 +1,7 @@
 """Answers `GET /v1/usage`. A tenant gets its own totals, and the operator everyone's."""
 
 import asyncio
+from collections.abc import Sequence
 from urllib.parse import parse_qsl
 
 import msgspec
@@ -40,12 +41,16 @@ async def usage_body(table: Table, query: Query) -> bytes:
         raise ApiError(
             503, "ledger_unavailable", "The store, which has the totals, is unavailable."
         ) from None
+    lists = {"data": await _in_turns(export.data), "corrections": await _in_turns(export.corrections)}
+    return msgspec.json.encode(msgspec.structs.asdict(export) | lists)
+
+
+async def _in_turns(items: Sequence[msgspec.Struct]) -> msgspec.Raw:
     parts = []
-    for first in range(0, len(export.data), ROWS_IN_A_TURN):
-        parts.append(msgspec.json.encode(export.data[first : first + ROWS_IN_A_TURN])[1:-1])
+    for first in range(0, len(items), ROWS_IN_A_TURN):
+        parts.append(msgspec.json.encode(items[first : first + ROWS_IN_A_TURN])[1:-1])
         await asyncio.sleep(0)
-    rows = msgspec.Raw(b"[%b]" % b",".join(parts))
-    return msgspec.json.encode(msgspec.structs.asdict(export) | {"data": rows})
+    return msgspec.Raw(b"[%b]" % b",".join(parts))
 
 
 def _time_s(given: dict[str, str], name: str, default_s: float) -> float:

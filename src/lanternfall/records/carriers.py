@@ -11,7 +11,7 @@ from typing import Self
 import msgspec
 from msgspec import Struct
 
-from lanternfall.records.corrections import Overcharge, whole_bill
+from lanternfall.records.corrections import NO_BILL, Amounts, Rebill
 from lanternfall.records.facts import body_of, pack
 from lanternfall.records.marks import FOREVER_MS
 from lanternfall.records.verdicts import Verdict
@@ -32,6 +32,8 @@ class Carrier(Struct, frozen=True, array_like=True, gc=False):
     completed_ms: int  # `FOREVER_MS` if it is unfinished.
     is_billed: bool  # If not, the verdict that bills its call has yet to be read.
     is_in_doubt: bool = False
+    is_free: bool = False  # It was withdrawn, and none of it was sent.
+    turns: int = 0  # How many times it has been corrected.
 
     @classmethod
     def of(cls, key: bytes, verdict: Verdict, completed_ms: int) -> Self:
@@ -45,17 +47,41 @@ class Carrier(Struct, frozen=True, array_like=True, gc=False):
 
     def outdoes(self, other: "Carrier") -> bool:
         if self.completed_ms == other.completed_ms == FOREVER_MS:
-            return self.completion_tokens > other.completion_tokens
+            return self._length > other._length
         return self._place < other._place
+
+    @property
+    def _length(self) -> tuple[bool, int, bool]:
+        return not self.is_free, self.completion_tokens, self.is_billed
+
+    @property
+    def may_be_withdrawn(self) -> bool:
+        return self.is_in_doubt and self.completed_ms < FOREVER_MS
 
     @property
     def _place(self) -> tuple[bool, bool, int]:
         """A waived completion that is in doubt may never have been sent, so it takes no other completion's bill."""
         return self.completed_ms == FOREVER_MS, self.is_in_doubt and not self.is_billed, self.completed_ms
 
-    def overcharge(self, tenant: str, times: int, listed_ms: int) -> Overcharge:
-        numbers = tuple(times * each for each in whole_bill(self))
-        return Overcharge(self.request_id, self.arrived_ms, tenant, self.model, numbers, listed_ms)
+    @property
+    def amounts(self) -> Amounts:
+        if self.is_free or not self.is_billed:
+            return NO_BILL
+        is_unknown = int(self.cached_tokens is None)
+        tokens = self.prompt_tokens, self.cached_tokens or 0, self.completion_tokens
+        return 1, *tokens, int(self.is_in_doubt), is_unknown, is_unknown * self.prompt_tokens
+
+    def rebill(self, tenant: str, to: "Carrier", listed_ms: int) -> Rebill:
+        named = self.request_id, self.turns, self.arrived_ms, tenant, self.model
+        return Rebill(*named, self.amounts, to.amounts, listed_ms)
+
+
+class Head(Struct, frozen=True, tag=1):
+    """A copy of what a checkpoint says of the carriers, which release 0.4.0 drops. Its tag is its version."""
+
+    through: int = 0
+    chunks: tuple[int, int] = (0, 0)
+    tail: bytes = b""
 
 
 _decode = msgspec.msgpack.Decoder(Carrier).decode

@@ -14,6 +14,7 @@ from lanternfall.records.horizons import NOTHING_COUNTED, Horizon, Lull, Schedul
 from lanternfall.records.log import Table
 from lanternfall.records.marks import FOREVER_MS, CoverageState
 from lanternfall.records.tries import TriesState
+from lanternfall.records.unproven import Withdrawal
 
 
 class HeldUp(NamedTuple):
@@ -87,6 +88,8 @@ class Checkpoint(Struct, frozen=True, kw_only=True, tag=1):
     waived_tries: dict[bytes, int] = {}
     carrier_chunks: tuple[int, int] = (0, 0)  # These two are like those of calls.
     carriers: bytes = b""
+    has_carriers: bool = False  # Release 0.4.0 drops those two.
+    withdrawals: list[Withdrawal] = []  # They were found as it was saved, so its carriers lack them.
 
 
 _decode = msgspec.msgpack.Decoder(Checkpoint).decode

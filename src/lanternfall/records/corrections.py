@@ -1,149 +1,145 @@
-"""What to take off a bill, or add to it, when the truth comes after a verdict.
+"""Keeps the changes to a bill that are made when the truth comes after a verdict.
 
-A completion may be withdrawn, or another try of its call may turn out to be the one to bill (see `carriers`).
-A final answer never changes, and a row stays the sum of its final answers. So the difference is kept beside the
-totals, under its request's id, where it can be written only once.
+A completion may be withdrawn (see `unproven`), or another try of its call may turn out to be the one to bill (see
+`carriers`). A final answer never changes, and a row stays the sum of its final answers. So each change is kept
+beside the totals. It says what the bill now is, and its place follows from its request alone. So one that is
+written twice, or for two reasons, counts once.
+
+Those of a tenant's hour form a tree of keys. A full key never changes, and sends further ones on by the next digit
+of their time of arrival. So a few take one key, no value outgrows the store, and a save rewrites little.
 """
 
+import asyncio
+from collections import defaultdict
 from collections.abc import Iterable
-from typing import Protocol
 from zlib import crc32
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
-from lanternfall.records.facts import Fact, decode_facts, pack
-from lanternfall.records.log import Kind, Log, Table
-from lanternfall.records.outcome import Bill, outcome
-from lanternfall.records.tasks import map_concurrently
-from lanternfall.records.verdicts import Verdict
+from lanternfall.records.facts import pack
+from lanternfall.records.log import Table
+from lanternfall.records.tasks import in_batches, map_concurrently
 
 _HOUR_MS = 3600_000
-_SHARDS = 32  # Keys for each tenant and hour.
+_IN_A_KEY = 2048
+_KEYS_AT_ONCE = 16
+# A key that ends with this and an earlier hour says that some of that hour's are listed with its own.
+_OF_HOUR = "of"
+
+Amounts = tuple[int, ...]  # What a request adds to its row, in the order of a `Correction`.
+NO_BILL: Amounts = (0,) * 7
 
 
-class Overcharge(Struct, frozen=True, tag=1):
+class Rebill(Struct, frozen=True, array_like=True, gc=False, tag=1):
     """It is stored, and its tag is the format's version."""
 
     request_id: str
+    turn: int  # How many its request has had before.
     arrived_ms: int
     tenant: str
     model: str
-    numbers: tuple[int, ...]  # Those of a `Correction`, with the other sign.
+    before: Amounts
+    after: Amounts
     listed_ms: int  # Exports list it with that hour, since its request's own may have been billed and closed.
 
 
-_decode_shard = msgspec.msgpack.Decoder(dict[str, Overcharge]).decode
+_decode = msgspec.msgpack.Decoder(list[Rebill]).decode
 
 
-class _Usage(Protocol):
-    @property
-    def prompt_tokens(self) -> int: ...
-    @property
-    def cached_tokens(self) -> int | None: ...
-    @property
-    def completion_tokens(self) -> int: ...
-    @property
-    def is_in_doubt(self) -> bool: ...
+async def save_rebills(table: Table, rebills: list[Rebill]) -> None:
+    roots, signs = defaultdict[str, list[Rebill]](list), set[str]()
+    for each in rebills:
+        hour = each.arrived_ms // _HOUR_MS
+        listed_hour = _listed_hour(each)
+        roots[_hour_prefix(hour, each.tenant) + "t"].append(each)
+        signs.add(f"corrected.{listed_hour // 24}")
+        if listed_hour != hour:
+            signs.add(f"{_hour_prefix(listed_hour, each.tenant)}{_OF_HOUR}{hour}")
+    await map_concurrently(lambda key: table.put(key, b"1", revision=0), signs)
+    await map_concurrently(lambda root: _add(table, root, 0, roots[root]), roots)
 
 
-def whole_bill(of: _Usage) -> tuple[int, ...]:
-    """Returns what that request adds to its row."""
-    is_unknown = int(of.cached_tokens is None)
-    tokens = of.prompt_tokens, of.cached_tokens or 0, of.completion_tokens
-    return 1, *tokens, int(of.is_in_doubt), is_unknown, is_unknown * of.prompt_tokens
+async def _add(table: Table, key: str, depth: int, rebills: Iterable[Rebill]) -> None:
+    while True:
+        entry = await table.get(key)
+        stored = _decode(entry.value) if entry.revision else []
+        known = {(each.request_id, each.turn): each for each in stored}
+        for each in rebills:
+            known.setdefault((each.request_id, each.turn), each)
+        merged = list(known.values())
+        is_unchanged = len(merged[:_IN_A_KEY]) == len(stored)
+        if is_unchanged or await table.put(key, pack(merged[:_IN_A_KEY]), revision=entry.revision):
+            break
+    further = defaultdict[str, list[Rebill]](list)
+    for each in merged[_IN_A_KEY:]:
+        further[_digits(each)[depth]].append(each)
+    await map_concurrently(lambda digit: _add(table, key + digit, depth + 1, further[digit]), further)
 
 
-def is_withdrawal(fact: Fact) -> bool:
-    return fact.is_unsent and fact.ending != "completed"
+def _digits(of: Rebill) -> str:
+    return f"{of.arrived_ms % _HOUR_MS * 10**5 // _HOUR_MS:05}{crc32(of.request_id.encode()):08x}"
 
 
-async def correct_withdrawals(log: Log, table: Table, verdicts: Iterable[Verdict], late: list[Fact]) -> None:
-    """Takes new verdicts, and the withdrawals of requests that were not pending.
-
-    A verdict that bills a completion with no receipt is copied to the table, since the log may drop it first.
-    """
-    unproven: dict[int, dict[str, Verdict]] = {}  # By page and request.
-    for verdict in (each for each in verdicts if each.is_in_doubt and not each.is_waived):
-        for leg in decode_facts(verdict.legs):
-            if leg.is_unsent and leg.ending == "completed":
-                unproven.setdefault(leg.request.page, {})[verdict.id] = verdict
-
-    async def keep(verdict: Verdict) -> None:
-        await table.put(_unproven_key(verdict.id), pack(verdict), revision=0)
-
-    async def passed_withdrawals(page: int) -> list[Fact]:
-        """One may have reached the log while its verdict was on its way."""
-        await map_concurrently(keep, unproven[page].values())
-        facts = (
-            fact
-            for each in (await log.read_page(Kind.FACTS, page)).entries
-            for fact in decode_facts(each.body)
-        )
-        return [fact for fact in facts if fact.request.id in unproven[page] and is_withdrawal(fact)]
-
-    withdrawals: dict[str, list[Fact]] = {}
-    for facts in late, *await map_concurrently(passed_withdrawals, unproven, 4):
-        for fact in facts:
-            withdrawals.setdefault(fact.request.id, []).append(fact)
-
-    async def correct(request_id: str) -> None:
-        if (entry := await table.get(_unproven_key(request_id))).revision:
-            verdict = msgspec.msgpack.decode(entry.value, type=Verdict)
-            if overcharge := _overcharge(verdict, withdrawals[request_id]):
-                await save_overcharges(table, [overcharge])
-
-    await map_concurrently(correct, withdrawals)
+def _listed_hour(of: Rebill) -> int:
+    return max(of.arrived_ms, of.listed_ms) // _HOUR_MS
 
 
-def _unproven_key(request_id: str) -> str:
-    return f"unproven.{request_id.encode().hex()}"
-
-
-def _overcharge(verdict: Verdict, withdrawals: list[Fact]) -> Overcharge | None:
-    truth = outcome([*decode_facts(verdict.legs), *withdrawals], is_overdue=True)
-    named = verdict.id, verdict.arrived_ms, verdict.tenant, verdict.model
-    if truth.bill is not Bill.USAGE:
-        return Overcharge(*named, whole_bill(verdict), verdict.arrived_ms)
-    unsent_tokens = verdict.completion_tokens - truth.completion_tokens
-    return (
-        Overcharge(*named, (0, 0, 0, unsent_tokens, 0, 0, 0), verdict.arrived_ms)
-        if unsent_tokens > 0
-        else None
-    )
-
-
-async def save_overcharges(table: Table, overcharges: list[Overcharge]) -> None:
-    """One that takes a whole request off its bill replaces one that took a part."""
-    by_key: dict[str, dict[str, Overcharge]] = {}
-    for each in overcharges:
-        hour, shard = each.listed_ms // _HOUR_MS, crc32(each.request_id.encode()) % _SHARDS
-        named = by_key.setdefault(f"{_prefix(hour // 24, each.tenant)}{hour}.{shard}", {})
-        named[f"{each.request_id} {each.numbers[0] < 0}"] = each
-
-    async def save(key: str) -> None:
-        while True:
-            entry = await table.get(key)
-            stored = _decode_shard(entry.value) if entry.revision else {}
-            new = {name: each for name, each in by_key[key].items() if each.numbers[0] or name not in stored}
-            if stored | new == stored or await table.put(key, pack(stored | new), revision=entry.revision):
-                return
-
-    for day in {each.listed_ms // _HOUR_MS // 24 for each in overcharges}:
-        await table.put(f"corrected.{day}", b"1", revision=0)
-    await map_concurrently(save, by_key)
-
-
-def _prefix(day: int, tenant: str | None) -> str:
+def _day_prefix(day: int, tenant: str | None) -> str:
     return f"corrections.{day}." + ("" if tenant is None else f"{crc32(tenant.encode())}.")
 
 
-async def read_overcharges(table: Table, hours: range, tenant: str | None) -> list[Overcharge]:
-    """Returns those that are listed with those hours, in order."""
+def _hour_prefix(hour: int, tenant: str) -> str:
+    return f"{_day_prefix(hour // 24, tenant)}{hour}."
+
+
+async def read_rebills(
+    table: Table, hours: range, tenant: str | None, enough: int
+) -> tuple[list[Rebill], int | None]:
+    """Returns those that are listed with those hours, in order.
+
+    It stops between two hours once it has `enough`, and then also returns the next hour that has any.
+    """
     days = (int(key.split(".")[1]) for key in await table.keys_under("corrected."))
-    prefixes = (_prefix(day, tenant) for day in days if hours.start // 24 <= day <= (hours.stop - 1) // 24)
-    listings = await map_concurrently(table.keys_under, prefixes)
-    keys = sorted((int(key.split(".")[3]), key) for listing in listings for key in listing)
-    entries = await map_concurrently(table.get, (key for hour, key in keys if hour in hours))
-    found = (each for entry in entries for each in _decode_shard(entry.value).values())
-    return [each for each in found if tenant in (None, each.tenant)]
+    prefixes = (
+        _day_prefix(day, tenant) for day in days if hours.start // 24 <= day <= (hours.stop - 1) // 24
+    )
+    trees = defaultdict[int, dict[str, list[str]]](
+        dict
+    )  # By listed hour and prefix, with their keys if known.
+    for key in (key for listing in await map_concurrently(table.keys_under, prefixes) for key in listing):
+        _, _, group, hour, last = key.split(".")
+        if int(hour) in hours and last.startswith(_OF_HOUR):
+            earlier = int(last.removeprefix(_OF_HOUR))
+            trees[int(hour)][f"corrections.{earlier // 24}.{group}.{earlier}."] = []
+        elif int(hour) in hours:
+            trees[int(hour)].setdefault(key.removesuffix(last), []).append(key)
+
+    async def read(place: tuple[int, str]) -> list[Rebill]:
+        hour, prefix = place
+        found = await _read_tree(table, trees[hour][prefix] or await table.keys_under(prefix))
+        return [each for each in found if _listed_hour(each) == hour and tenant in (None, each.tenant)]
+
+    listed: list[Rebill] = []
+    for batch in in_batches(sorted(trees), lambda hour: sum(map(len, trees[hour].values())), _KEYS_AT_ONCE):
+        if len(listed) >= enough:
+            return listed, batch[0]
+        places = [(hour, prefix) for hour in batch for prefix in sorted(trees[hour])]
+        listed += (each for some in await map_concurrently(read, places) for each in some)
+    return listed, None
+
+
+async def _read_tree(table: Table, keys: list[str]) -> list[Rebill]:
+    """Returns those that change a bill. Each starts from what the one before it left."""
+    keys = sorted(key for key in keys if not key.rpartition(".")[2].startswith(_OF_HOUR))
+    changes, bills = list[Rebill](), dict[str, Rebill]()
+    for entry in await map_concurrently(table.get, keys):
+        for each in _decode(entry.value):
+            last = bills.get(each.request_id)
+            if not last or last.turn < each.turn:
+                bills[each.request_id] = each
+                change = replace(each, before=last.after) if last else each
+                changes += [change] * (change.before != change.after)
+        await asyncio.sleep(0)
+    return changes

@@ -20,7 +20,7 @@ Status = Literal["completed", "failed", "cancelled", "unknown"]
 
 # Why a connection ends, if its client chose that, and if its client could have brought it about.
 _HUNG_UP = frozenset({"client_disconnected", "reply_not_read", "superseded"})
-_PROVOKED = "resume_mismatch"
+_PROVOKED = frozenset({"resume_mismatch", "schema_broken"})
 _REJECTED = frozenset({"engine_rejected", "context_length_exceeded"})
 
 
@@ -183,7 +183,7 @@ def _bill(last: Fact, legs: tuple[Fact, ...]) -> Bill:
         return Bill.FROM_CREDIT if last.is_unsent else Bill.USAGE
     # Another prompt of its call was rejected, perhaps after this one had been read.
     is_bystander = last.ending == "cancelled" and last.reason in _REJECTED
-    return Bill.FROM_CREDIT if last.reason == _PROVOKED or last.is_hurried or is_bystander else Bill.NOTHING
+    return Bill.FROM_CREDIT if last.reason in _PROVOKED or last.is_hurried or is_bystander else Bill.NOTHING
 
 
 def cache_hit(deciding: Fact, legs: tuple[Fact, ...]) -> int | None:

@@ -5,7 +5,7 @@ page, those take seven round trips each and cross a link. So it reads the last m
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Iterable
 from functools import partial
 
 import msgspec
@@ -16,7 +16,7 @@ from lanternfall.records.checkpoint import Checkpoint
 from lanternfall.records.facts import body_of, pack
 from lanternfall.records.following import LogFollower
 from lanternfall.records.log import Entry, Kind, Log
-from lanternfall.records.verdicts import NO_LEGS, decode_verdicts
+from lanternfall.records.verdicts import NO_LEGS, Verdict, decode_verdicts
 from lanternfall.records.window import Window
 from lanternfall.runtime.process import rest
 
@@ -107,3 +107,20 @@ async def reread(records: Log, partition: int, start: Checkpoint, window: Window
         after = entries[-1].sequence if entries else after
         await rest(0 if entries else _RETRY_S)
     return pages
+
+
+async def verdicts_between(
+    records: Log, partition: int, after: int, through: int, window: Window
+) -> AsyncIterator[Verdict]:
+    """Yields the first in that range of each request, as far as the log still has them."""
+    follower, seen = LogFollower(partition), set[str]()
+    while after < through and (
+        entries := (await window.call(partial(follower.read, records, after))).entries
+    ):
+        for entry in (each for each in entries if each.kind is Kind.VERDICTS and each.sequence <= through):
+            for verdict in decode_verdicts(entry.body):
+                if verdict.id not in seen:
+                    seen.add(verdict.id)
+                    yield verdict
+            await rest(0)
+        after = entries[-1].sequence

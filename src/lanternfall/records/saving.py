@@ -6,19 +6,21 @@ from functools import partial
 from typing import Any, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from lanternfall.protocol.node import StoreEntry
-from lanternfall.records.carriers import Carriers
+from lanternfall.records.carriers import Carriers, Head
 from lanternfall.records.checkpoint import Checkpoint, checkpoint_key, read_checkpoint, stored_form
-from lanternfall.records.corrections import correct_withdrawals, save_overcharges
+from lanternfall.records.corrections import save_rebills
 from lanternfall.records.facts import pack
 from lanternfall.records.holes import holes_in, holes_of, keep_holes, save_holes
 from lanternfall.records.horizons import NOTHING_COUNTED, Horizon
 from lanternfall.records.log import Kind, Log, Table
 from lanternfall.records.marks import Coverage, Gap
-from lanternfall.records.rereading import reread
+from lanternfall.records.rereading import reread, verdicts_between
 from lanternfall.records.settler import Settler
 from lanternfall.records.tasks import finish_all, map_concurrently
+from lanternfall.records.unproven import Withdrawal, find_withdrawals
 from lanternfall.records.usage import Settled, add_usage, last_counted, save_settled
 from lanternfall.records.verdicts import Verdict
 from lanternfall.records.waivers import MAX_CHUNKS, Calls
@@ -31,6 +33,9 @@ Ring = TypeVar("Ring", Calls, Carriers)
 
 # In entries. Totals are saved just before their checkpoint, and so are never further ahead.
 _TOTALS_LEAD = 100_000
+_CAUGHT_UP = (
+    20_000  # Entries that release 0.4.0 has counted: an hour of a small fleet, or 20 s of a large one.
+)
 _OVERTAKEN_MS = 120_000  # To start from a checkpoint takes less than to settle so much again.
 _REMEMBERED_KEYS = 64
 _SAVES_PER_LOOK_AT_HOLES = 6
@@ -99,6 +104,8 @@ class Saver:
         self._saves = 0
         self._saved_chunks: dict[str, int] = {}  # By the name of their ring.
         self._saved_holes: list[Gap] | None = None
+        self._saved_head = Head()
+        self._head_key = f"carriers.{partition}.head"
         self._compared_drop = 0
         self._comparing = asyncio.Lock()
         self._failures = self._checked_failures = 0
@@ -106,11 +113,13 @@ class Saver:
 
     async def restore(self) -> Settler:
         start, _ = await read_checkpoint(self._table, self._partition)
+        head = Head(start.through, start.carrier_chunks, start.carriers)
+        if not start.has_carriers:
+            entry = await self._table.get(self._head_key)
+            head = msgspec.msgpack.decode(entry.value, type=Head) if entry.revision else Head()
         jobs = (
             asyncio.ensure_future(self._read_ring("calls", Calls, start.call_chunks, start.calls)),
-            asyncio.ensure_future(
-                self._read_ring("carriers", Carriers, start.carrier_chunks, start.carriers)
-            ),
+            asyncio.ensure_future(self._read_ring("carriers", Carriers, head.chunks, head.tail)),
             asyncio.ensure_future(self._read_counted(start)),
             asyncio.ensure_future(reread(self._log, self._partition, start, self._reads)),
         )
@@ -120,6 +129,9 @@ class Saver:
             for job in jobs:
                 job.cancel()
         settler = Settler(start, calls, counted, carriers)
+        after = max(head.through, start.through - _CAUGHT_UP)
+        async for verdict in verdicts_between(self._log, self._partition, after, start.through, self._reads):
+            settler.waivers.catch_up(verdict)
         for number in list(pages):
             settler.load_from_its_start(number, pages.pop(number).entries())
             await rest(0)
@@ -176,7 +188,8 @@ class Saver:
         lasting_holes, withdrawn = holes_of(doubted, settler.coverage), settler.withdrawn_late.copy()
         settled, now_ms = Settled(counted_ms, checkpoint.horizons), settler.now_ms
         is_new = stored.through < checkpoint.through or (stored.through == checkpoint.through and is_working)
-        overcharges = settler.overcharges.copy()
+        head = Head(checkpoint.through, checkpoint.carrier_chunks, checkpoint.carriers)
+        withdrawals: list[Withdrawal] = []
         chunks = [
             *self._unsaved_chunks("calls", settler.calls, stored.call_chunks[1]),
             *self._unsaved_chunks("carriers", settler.carriers, stored.carrier_chunks[1]),
@@ -186,11 +199,12 @@ class Saver:
             await keep_holes(self._table, [*lasting_holes, *expired.values()])
             settler.retention.note_saved(expired)
             if doubted or withdrawn:
-                await self._call(
-                    partial(correct_withdrawals, self._log, self._bare_table, doubted, withdrawn)
-                )
-            await save_overcharges(self._table, overcharges)
-            del settler.overcharges[: len(overcharges)]
+                find = partial(find_withdrawals, self._log, self._bare_table, doubted, withdrawn)
+                withdrawals.extend(await self._call(find))
+            for withdrawal in withdrawals:
+                settler.waivers.withdraw(withdrawal, now_ms)
+            await save_rebills(self._table, rebills := settler.waivers.rebills.copy())
+            del settler.waivers.rebills[: len(rebills)]
             del settler.withdrawn_late[: len(withdrawn)]
             await add_usage(self._totals, self._partition, verdicts, checkpoint.through, note_added, begun_ms)
             del settler.uncounted[: len(verdicts)]
@@ -203,7 +217,10 @@ class Saver:
             }
 
         await finish_all(add(settler.begun_ms), save_chunks())
-        key = checkpoint_key(self._partition)
+        if is_new and (head.chunks, head.tail) != (self._saved_head.chunks, self._saved_head.tail):
+            await self._table.put(self._head_key, pack(head))
+            self._saved_head = head
+        key, checkpoint = checkpoint_key(self._partition), replace(checkpoint, withdrawals=withdrawals)
         if is_new and await self._table.put(key, stored_form(checkpoint), revision=revision):
             self.saved_through = checkpoint.through
             if holes != self._saved_holes:  # Before the totals are said to have got that far.

@@ -24,7 +24,6 @@ from lanternfall.records.awaited import Awaited
 from lanternfall.records.carriers import Carriers
 from lanternfall.records.checkpoint import Checkpoint, OpenPage
 from lanternfall.records.contests import CallClaim
-from lanternfall.records.corrections import is_withdrawal
 from lanternfall.records.facts import Fact, RequestRef, decode_facts, pack
 from lanternfall.records.horizons import NOTHING_COUNTED, Horizon, SchedulerHorizons, thinned, whole_since_ms
 from lanternfall.records.log import PAGE_S, Entry, History, Kind
@@ -43,6 +42,7 @@ from lanternfall.records.retirements import (
     tag_of,
 )
 from lanternfall.records.traces import decode_traces, each_trace, trace_of
+from lanternfall.records.unproven import is_withdrawal
 from lanternfall.records.unread import UnreadPages
 from lanternfall.records.verdicts import MAX_DOUBT_MS, Verdict, decode_verdicts, due_of, verdict_of
 from lanternfall.records.waivers import Calls, Waivers
@@ -102,7 +102,7 @@ class Settler:
         self.claims: dict[str, Fact] = {}  # By request: those that must be appended.
         self.has_put_off = False  # This round has left a verdict for the next.
         self.contradicted: list[str] = []  # The requests that completed, though their verdicts say otherwise.
-        self.withdrawn_late: list[Fact] = []  # After their verdicts (see `corrections`).
+        self.withdrawn_late: list[Fact] = []  # After their verdicts (see `unproven`).
         self._doubted_until_ms = start.doubted_until_ms
         self._awaited = Awaited(start.awaited)
         self._schedulers = start.schedulers.copy() if start.through else SchedulerHorizons(0)
@@ -116,8 +116,10 @@ class Settler:
         )
         self._carrying: dict[int, _Copies] = {}  # By page.
         self._reached_ms = 0  # No trio has been silent since before this time.
-        self._waivers = Waivers(calls, start, carriers)
-        self.carriers, self.overcharges = self._waivers.carriers, self._waivers.overcharges
+        self.waivers = Waivers(calls, start, carriers)
+        self.carriers = self.waivers.carriers
+        for withdrawal in start.withdrawals:
+            self.waivers.withdraw(withdrawal, self.now_ms)
         self._pages: OrderedDict[int, Page] = OrderedDict()  # The least recently used is first.
         self._held = 0
         self._unheld_until_ms = (
@@ -201,21 +203,22 @@ class Settler:
             coverage=self.coverage.state(),
             open_pages={number: replace(page) for number, page in self.open_pages.items()},
             patient_until_ms=self._patient_until_ms,
-            credits=dict(self._waivers.credits.shares),
-            repeats=self._waivers.repeats.copy(),
+            credits=dict(self.waivers.credits.shares),
+            repeats=self.waivers.repeats.copy(),
             call_chunks=(self.calls.first_chunk, self.calls.end_chunk),
             calls=bytes(self.calls.tail),
             carrier_chunks=(self.carriers.first_chunk, self.carriers.end_chunk),
             carriers=self.carriers.tail,
+            has_carriers=True,
             skipped=self._skipped.copy(),
             horizons=self._horizons,
-            contests=self._waivers.contests.state(),
+            contests=self.waivers.contests.state(),
             schedulers=self._schedulers.copy(),
             doubted_until_ms=self._doubted_until_ms,
             forgotten=self.retention.forgotten,
             traced_ms=self.retention.traced_ms,
-            tries=self._waivers.tries.state(),
-            waived_tries=dict(self._waivers.waived_tries),
+            tries=self.waivers.tries.state(),
+            waived_tries=dict(self.waivers.waived_tries),
             awaited=self._awaited.state(oldest_first, self._pages),
             last_arrival_ms=max(
                 [self._unheld_until_ms, *(each.last_arrival_ms for each in self._pages.values())]
@@ -350,7 +353,7 @@ class Settler:
                 self._unheld_until_ms = mark.through_ms + _UNSEEN_LEAD_MS
             if self._schedulers.floor_ms == FOREVER_MS and mark.through_ms > self.now_ms:
                 self._schedulers.floor_ms = max(self.begun_ms, mark.through_ms + _UNSEEN_LEAD_MS)
-            self._waivers.contests.note_mark(mark, self.now_ms, self.coverage.open_trios())
+            self.waivers.contests.note_mark(mark, self.now_ms, self.coverage.open_trios())
             self.now_ms = max(self.now_ms, mark.through_ms)
         elif entry.kind is Kind.TRACES:
             self.retention.traced_ms = max(self.retention.traced_ms, decode_traces(entry.body).begun_ms)
@@ -358,7 +361,7 @@ class Settler:
             page = self._use(entry.page)
             if entry.kind is Kind.FACTS:
                 for claim in self._file_facts(page, entry):
-                    self._waivers.claim(claim)
+                    self.waivers.claim(claim)
             else:
                 for verdict in self._file_verdicts(page, entry, is_news=True):
                     self.uncounted.append((entry.sequence, verdict))
@@ -435,7 +438,7 @@ class Settler:
         if not (opened := self.open_pages.get(number)):
             return {}
         page = self._pages[number]
-        shipped_ms, covered_ms = self._waivers.contests.shipped_ms, self.covered_ms
+        shipped_ms, covered_ms = self.waivers.contests.shipped_ms, self.covered_ms
         past_ms = self.now_ms if self._is_past(0) else -1
         # No request of a young page is overdue, so its agenda has all that can be due.
         young_until_ms = page.last_arrival_ms + _YOUNG_MS
@@ -624,7 +627,7 @@ class Settler:
 
     def _is_asleep(self, number: int) -> bool:
         shipped_ms, covered_ms = self._asleep.get(number, (0, 0))
-        return self._waivers.contests.shipped_ms < shipped_ms and self.covered_ms < covered_ms
+        return self.waivers.contests.shipped_ms < shipped_ms and self.covered_ms < covered_ms
 
     def _note_change(self, number: int, page: Page) -> None:
         self._asleep.pop(number, None)
@@ -688,7 +691,7 @@ class Settler:
             if not pending.has_claimed:
                 pending.covered_ms = 0  # If it was withdrawn, the next look at it ends that expectation.
                 page.agenda[0][request_id] = pending
-                self._waivers.expect_claim(request_id, pending.call)
+                self.waivers.expect_claim(request_id, pending.call)
         return claims
 
     def _admit(self, page: Page, fact: Fact, claims: list[CallClaim]) -> Pending | None:
@@ -729,7 +732,7 @@ class Settler:
             pending = page.pending[request.id] = Pending(call=fact.call, arrived_ms=request.arrived_ms)
             pending.may_be_counted = begun_ms <= page.doubted_until_ms or begun_ms <= self._doubted_until_ms
             if fact.call:
-                self._waivers.tries.begin(request.id, fact.call, request.deadline_ms)
+                self.waivers.tries.begin(request.id, fact.call, request.deadline_ms)
             if fact.leg:
                 page.agenda[0][request.id] = pending
             else:  # Nothing can come of an open first leg before its deadline.
@@ -774,14 +777,14 @@ class Settler:
     def _file_verdicts(self, page: Page, entry: Entry, *, is_news: bool) -> list[Verdict]:
         """Returns the verdicts that are the first of their requests."""
         firsts: list[Verdict] = []
-        freed, contests = 0, self._waivers.contests
+        freed, contests = 0, self.waivers.contests
         for verdict in self._verdicts_in.pop(entry.sequence, None) or decode_verdicts(entry.body):
             if verdict.id not in page.settled and not (
                 is_news and self._may_have_been_counted(page, verdict)
             ):
                 page.settled.add(verdict.id)
                 firsts.append(verdict)
-                self._waivers.expect_no_claim(verdict.id)
+                self.waivers.expect_no_claim(verdict.id)
                 if pending := page.decided.pop(verdict.id, None):
                     freed += 1
                 elif pending := page.pending.pop(verdict.id, None):
@@ -793,11 +796,11 @@ class Settler:
                 if pending and pending.completed_ms > contests.shipped_ms:
                     contests.close(verdict.id, pending.call)
                 if not is_news:
-                    self._waivers.tries.forget(verdict.id)
+                    self.waivers.tries.forget(verdict.id)
                 elif pending:
-                    self._waivers.count(verdict, pending.call, pending.completed_ms)
+                    self.waivers.count(verdict, pending.call, pending.completed_ms)
                 else:
-                    self._waivers.count(verdict)
+                    self.waivers.count(verdict)
                 if not (pending and pending.has_first_leg):
                     page.accepted_ms = self.begun_ms
                     page.heard_ms.append((verdict.arrived_ms, self.begun_ms))
@@ -843,7 +846,7 @@ class Settler:
             pending.arrived_ms, pending.covered_ms, pending.retired or ()
         ):
             return None
-        return None if self._waivers.is_granted(request_id, bool(pending.call)) else pending.facts
+        return None if self.waivers.is_granted(request_id, bool(pending.call)) else pending.facts
 
     def _judge(self, page: Page, pending: Pending) -> bytes | None:
         """Returns the request's verdict, or notes when to look at it again."""
@@ -856,21 +859,23 @@ class Settler:
             page.named = tuple(sorted({*page.named, *named}))
             reached_ms = max(reached_ms, self._reached_without_ms(named))
         due_ms = covered_ms if covered_ms > reached_ms else 0
-        is_news = found.call and not pending.has_claimed and self._waivers.note_waiting(found, due_ms)
+        is_news = found.call and not pending.has_claimed and self.waivers.note_waiting(found, due_ms)
         if found.call and found.status != "completed":
-            self._waivers.expect_no_claim(found.deciding.request.id)
+            self.waivers.expect_no_claim(found.deciding.request.id)
             may_be_repeat = (
-                self._unread.may_have(found.call) or is_news or self._waivers.may_be_claimed(found.call)
+                self._unread.may_have(found.call) or is_news or self.waivers.may_be_claimed(found.call)
             )
-            may_be_repeat = may_be_repeat or self._waivers.tries.outranks_an_earlier(
+            may_be_repeat = may_be_repeat or self.waivers.tries.outranks_an_earlier(
                 found.deciding.request.id, found.call
             )
             self.has_put_off |= bool(is_news) and covered_ms <= reached_ms
+            if self.waivers.may_be_claimed(found.call):  # That completion may wait as long.
+                pending.latest_ms += MAX_DOUBT_MS
             if not due_ms and not self._is_past(pending.latest_ms):
                 if may_be_repeat:
                     pending.covered_ms = min(covered_ms, self.covered_ms)
                     return None
-                if until_ms := self._waivers.may_be_outranked_until_ms(found):
+                if until_ms := self.waivers.may_be_outranked_until_ms(found):
                     pending.covered_ms = min(until_ms, reached_ms + _MIN_RETRY_MS)
                     return None
         arrived_ms = found.deciding.request.arrived_ms
@@ -890,7 +895,7 @@ class Settler:
                 return pack(verdict_of(replace(found, is_in_doubt=True, bill=Bill.NOTHING)))
             if found.call and found.lacks_receipt and not self._is_claim_decided(found, pending):
                 return None
-            return pack(verdict_of(found, is_from_credit=self._waivers.grant(found, pending.has_claimed)))
+            return pack(verdict_of(found, is_from_credit=self.waivers.grant(found, pending.has_claimed)))
         self._resize(page, _FACT_SIZE * (len(found.legs) - pending.count))
         pending.keep(found.legs)  # A leg's last fact stands alone.
         if found.call and found.lacks_receipt:
@@ -903,7 +908,7 @@ class Settler:
 
     def _is_claim_decided(self, found: Outcome, pending: Pending) -> bool:
         """Another try's receipt may reach the log before this one's verdict would, so the log must order them."""
-        if pending.has_claimed or self._waivers.is_claimed(found.call):
+        if pending.has_claimed or self.waivers.is_claimed(found.call):
             return True
         if not pending.is_claiming:
             self.claims[found.deciding.request.id] = replace(found.deciding, call=found.call, is_claim=True)

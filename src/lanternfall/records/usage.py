@@ -8,11 +8,13 @@ from a second settler, changes nothing.
 import asyncio
 import re
 import zlib
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import partial
+from operator import attrgetter, sub
 from typing import NamedTuple
 
 import msgspec
@@ -20,7 +22,7 @@ from isal import isal_zlib
 from msgspec import Raw, Struct, field
 
 from lanternfall.config.errors import InputError
-from lanternfall.records.corrections import Overcharge, read_overcharges
+from lanternfall.records.corrections import Rebill, read_rebills
 from lanternfall.records.facts import pack
 from lanternfall.records.holes import read_holes
 from lanternfall.records.horizons import NOTHING_COUNTED, Horizon
@@ -277,14 +279,24 @@ async def export_usage(table: Table, query: Query) -> Export:
         if after_ms // _HOUR_MS < hours.stop and hours.start <= through_ms // _HOUR_MS
     ]
     rows, next_hour = await _read_page(table, hours, query.tenant)
-    overcharges = await read_overcharges(table, range(hours.start, next_hour or hours.stop), query.tenant)
+    hours = range(hours.start, next_hour or hours.stop)
+    rebills, cut_hour = await read_rebills(table, hours, query.tenant, _PAGE_ROWS)
+    if cut_hour:
+        rows, next_hour = (
+            rows[: bisect_left(rows, _written(3600 * cut_hour), key=attrgetter("hour"))],
+            cut_hour,
+        )
+    corrections: list[Correction] = []
+    for first in range(0, len(rebills), ROWS_IN_A_TURN):
+        corrections += map(_correction, rebills[first : first + ROWS_IN_A_TURN])
+        await asyncio.sleep(0)
     return Export(
         data=rows,
         has_more=bool(next_hour),
         next_from=_written(3600 * next_hour) if next_hour else None,
         counted_through=counted_through,
         holes=holes,
-        corrections=list(map(_correction, overcharges)),
+        corrections=corrections,
     )
 
 
@@ -305,9 +317,9 @@ async def _read_page(table: Table, hours: range, tenant: str | None) -> tuple[li
     return rows, None
 
 
-def _correction(each: Overcharge) -> Correction:
+def _correction(each: Rebill) -> Correction:
     named = each.request_id, _written(each.arrived_ms // _HOUR_MS * 3600), each.tenant, each.model
-    return Correction(*named, *(-number for number in each.numbers))
+    return Correction(*named, *map(sub, each.after, each.before))
 
 
 def _whole_hours(keys: list[str]) -> list[list[str]]:

@@ -18,11 +18,12 @@ from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.records.carriers import Carrier, Carriers
 from lanternfall.records.checkpoint import Checkpoint
 from lanternfall.records.contests import CallClaim, Contests
-from lanternfall.records.corrections import Overcharge
+from lanternfall.records.corrections import Rebill
 from lanternfall.records.facts import Resumes, decode_facts
 from lanternfall.records.marks import FOREVER_MS
 from lanternfall.records.outcome import Bill, Outcome
 from lanternfall.records.tries import NO_BILL, Rank, Tries
+from lanternfall.records.unproven import Withdrawal
 from lanternfall.records.verdicts import Verdict
 
 KEY_BYTES = 8
@@ -38,6 +39,7 @@ _MAX_REPEATED_CALLS = 5000  # A checkpoint holds them all.
 _FIRST_SHARE, _MAX_SHARE = FIRST_CREDIT_TOKENS * BILLED_PER_WAIVED, MAX_CREDIT_TOKENS * BILLED_PER_WAIVED
 MAX_CREDITS = 50_000  # Tenants in each partition. A checkpoint holds them all, and must fit in one message.
 _BUCKETS = 32_768
+_SECOND = b"+"  # After a call's key: the try to bill if its carrier is withdrawn.
 
 
 class Calls:
@@ -122,7 +124,7 @@ class Waivers:
 
     def __init__(self, calls: Calls, start: Checkpoint, carriers: Carriers | None = None) -> None:
         self.carriers = carriers or Carriers(0, MAX_CHUNKS)
-        self.overcharges: list[Overcharge] = []  # They have yet to be saved.
+        self.rebills: list[Rebill] = []  # They have yet to be saved.
         self.contests = Contests(start.contests)
         self.credits = Credits(start.credits)
         self.repeats = start.repeats.copy()  # The pending requests whose completions are to be waived.
@@ -224,10 +226,7 @@ class Waivers:
     def count(self, verdict: Verdict, call: bytes | None = None, completed_ms: int = 0) -> None:
         """Takes a request's first verdict as it is read from the log. The rest spares it decoding the legs."""
         if not (completed_ms and verdict.status == "completed"):
-            legs = decode_facts(verdict.legs) if call != b"" else []
-            call = next((leg.call for leg in legs if leg.call), b"")
-            ends = (leg for leg in legs if leg.leg == verdict.deciding_leg and leg.ending == "completed")
-            completed_ms = min((leg.at_ms for leg in ends), default=FOREVER_MS)
+            call, completed_ms = _call_and_end(verdict) if call != b"" else (b"", FOREVER_MS)
             if call and completed_ms < FOREVER_MS and not verdict.is_waived:
                 self._calls.add(call)  # Release 0.4.0 bills a completion without having claimed its call.
         self.tries.forget(verdict.id)
@@ -245,20 +244,65 @@ class Waivers:
         if call and not verdict.is_free:
             self._choose_carrier(verdict, call, completed_ms)
 
+    def catch_up(self, verdict: Verdict) -> None:
+        """Takes a verdict that a settler of release 0.4.0 has counted."""
+        call, completed_ms = _call_and_end(verdict)
+        if call and not verdict.is_free:
+            self._choose_carrier(verdict, call, completed_ms)
+
+    def withdraw(self, withdrawal: Withdrawal, now_ms: int) -> None:
+        """Takes what was not sent off the bill, which then moves if another try is the best. It may be repeated."""
+        verdict, tenant = withdrawal.verdict, withdrawal.verdict.tenant
+        call, completed_ms = _call_and_end(verdict)
+        first, second = self.carriers.get(key := _key_of(call)), self._second(key)
+        known = next((each for each in (first, second) if each and each.request_id == verdict.id), None)
+        was = known or Carrier.of(key, verdict, completed_ms)
+        truth = replace(
+            was,
+            completion_tokens=withdrawal.sent_tokens,
+            completed_ms=was.completed_ms if withdrawal.is_completed else FOREVER_MS,
+            is_free=withdrawal.is_free,
+        )
+        truth = self._rebill(tenant, was, truth, now_ms)
+        if known and truth != known:
+            self.carriers.put(truth)
+            if known is first and second:
+                self._compare(tenant, call, truth, replace(second, key=key), now_ms)
+
     def _choose_carrier(self, verdict: Verdict, call: bytes, completed_ms: int) -> None:
         key = _key_of(call)
         if not (known := self.carriers.get(key)):
-            has_rival = verdict.arrived_ms <= self.contests.unheard_until_ms or call in self.tries
-            is_completed = completed_ms < FOREVER_MS
-            if (has_rival or verdict.is_in_doubt) if is_completed else not verdict.is_waived:
+            if completed_ms < FOREVER_MS:
+                has_rival = verdict.arrived_ms <= self.contests.unheard_until_ms or call in self.tries
+                may_matter = has_rival or verdict.is_in_doubt
+            else:
+                may_matter = not verdict.is_waived or call in self._expected_calls
+            if may_matter:
                 self.carriers.put(Carrier.of(key, verdict, completed_ms))
-            return
-        new = Carrier.of(key, verdict, completed_ms)
+        elif known.request_id != verdict.id:
+            later_ms = max(known.arrived_ms, verdict.arrived_ms)
+            self._compare(verdict.tenant, call, known, Carrier.of(key, verdict, completed_ms), later_ms)
+
+    def _compare(self, tenant: str, call: bytes, known: Carrier, new: Carrier, listed_ms: int) -> None:
         best, other = (new, known) if new.outdoes(known) else (known, new)
-        if other.is_billed and self._waive_after_all(verdict.tenant, call, other, best):
-            best = replace(best, is_billed=True)
+        if other.is_billed and self._waive_after_all(tenant, call, other, best):
+            other = self._rebill(tenant, other, replace(other, is_billed=False), listed_ms)
+            best = self._rebill(tenant, best, replace(best, is_billed=True), listed_ms)
         if best != known and (best.is_billed or not known.is_billed):
             self.carriers.put(best)
+        second = self._second(best.key)
+        if best.may_be_withdrawn and not other.is_billed and (not second or other.outdoes(second)):
+            self.carriers.put(replace(other, key=best.key + _SECOND))
+
+    def _second(self, key: bytes) -> Carrier | None:
+        first, second = self.carriers.get(key), self.carriers.get(key + _SECOND)
+        return second if first and second and first.request_id != second.request_id else None
+
+    def _rebill(self, tenant: str, was: Carrier, now: Carrier, listed_ms: int) -> Carrier:
+        if was.amounts == now.amounts:
+            return now
+        self.rebills.append(was.rebill(tenant, now, listed_ms))
+        return replace(now, turns=was.turns + 1)
 
     def _waive_after_all(self, tenant: str, call: bytes, billed: Carrier, best: Carrier) -> bool:
         """The credit pays for that try, and gets back what it had paid for the best."""
@@ -266,13 +310,9 @@ class Waivers:
         if tokens > self._room_tokens(tenant, call):
             return False
         self.credits.spend(tenant, tokens)
-        self.credits.earn(tenant, -billed.tokens if best.is_billed else 0)
-        later_ms = max(billed.arrived_ms, best.arrived_ms)
-        self.overcharges.append(billed.overcharge(tenant, 1, later_ms))
         if best.is_billed:
+            self.credits.earn(tenant, -billed.tokens)
             self._note_waived(call)
-        else:
-            self.overcharges.append(best.overcharge(tenant, -1, later_ms))
         return True
 
     def _room_tokens(self, tenant: str, repeated_call: bytes) -> int:
@@ -286,6 +326,15 @@ class Waivers:
         self.waived_tries[key] = self.waived_tries.pop(key, 0) + 1
         if len(self.waived_tries) > _MAX_REPEATED_CALLS:
             self.waived_tries.popitem(last=False)
+
+
+def _call_and_end(verdict: Verdict) -> tuple[bytes, int]:
+    """Returns its call, and when it completed."""
+    legs = decode_facts(verdict.legs)
+    ends = (leg for leg in legs if leg.leg == verdict.deciding_leg and leg.ending == "completed")
+    return next((leg.call for leg in legs if leg.call), b""), min(
+        (leg.at_ms for leg in ends), default=FOREVER_MS
+    )
 
 
 def _is_unfinished_usage(found: Outcome) -> bool:

@@ -1,0 +1,60 @@
+"""Corrections are stored once each, in values of a bounded size, and exported in pages."""
+
+import asyncio
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.records import corrections, usage
+from lanternfall.records.corrections import NO_BILL, Rebill, save_rebills
+from lanternfall.records.usage import Query, add_usage, export_usage, read_time_s
+from lanternfall_lab.emulation.memory_log import MemoryTable
+from tests.records.rig import NOON_MS, Rig
+from tests.records.test_usage import HOUR_MS, verdict
+
+WHOLE, PART = (1, 100, 0, 10, 0, 0, 0), (1, 100, 0, 4, 0, 0, 0)
+
+
+def refund(number, arrived_ms=NOON_MS, listed_ms=0):
+    return Rebill(f"req-{number}", 0, arrived_ms, "acme", "m", WHOLE, NO_BILL, listed_ms)
+
+
+@pytest.mark.parametrize("span_ms", [1, HOUR_MS])
+async def test_no_value_grows_with_an_hours_corrections_and_rival_settlers_store_each_once(
+    monkeypatch, span_ms
+):
+    async def settler(rng):
+        table = MemoryTable(rig.store, lambda: asyncio.sleep(0))
+        for _ in range(5):
+            await save_rebills(table, rng.sample(refunds, 300))
+        await save_rebills(table, refunds)
+
+    monkeypatch.setattr(corrections, "_IN_A_KEY", 20)
+    rig, refunds = Rig(), [refund(n, NOON_MS + Random(n).randrange(span_ms)) for n in range(2000)]
+    await asyncio.gather(settler(Random(0)), settler(Random(1)))
+    exported = (await export_usage(rig.table, Query())).corrections
+    assert sorted(each.request_id for each in exported) == sorted(each.request_id for each in refunds)
+    assert max(len(entry.value) for entry in rig.store.table.values()) < 20 * 80
+
+
+@pytest.mark.parametrize("order", [1, -1])
+async def test_a_withdrawal_and_a_move_in_different_hours_take_a_request_off_once(order):
+    rig, moved = Rig(), refund(0, listed_ms=NOON_MS + 30 * HOUR_MS)
+    withdrawn = replace(moved, after=PART, listed_ms=NOON_MS + 7 * HOUR_MS)
+    for seen in ([moved], [withdrawn, replace(moved, turn=1, before=PART)])[::order]:
+        await save_rebills(rig.table, seen)
+    exported = (await export_usage(rig.table, Query("acme"))).corrections
+    assert [each.completion_tokens for each in exported] == ([-10] if order == 1 else [-6, -4])
+
+
+async def test_corrections_count_toward_a_page(monkeypatch):
+    monkeypatch.setattr(usage, "_PAGE_ROWS", 100)
+    monkeypatch.setattr(corrections, "_KEYS_AT_ONCE", 1)
+    rig, query, pages = Rig(), Query(), []
+    await add_usage(rig.table, 0, [(1, verdict(hour)) for hour in range(5)], 1)
+    await save_rebills(rig.table, [refund(n, NOON_MS + n % 5 * HOUR_MS) for n in range(300)])
+    while not pages or pages[-1].has_more:
+        pages.append(page := await export_usage(rig.table, query))
+        query = Query(from_s=read_time_s(page.next_from or "0", "from"))
+    assert [(len(page.data), len(page.corrections)) for page in pages] == [(2, 120), (2, 120), (1, 60)]
