@@ -10,10 +10,10 @@
 
 **Fix.** The restore writes such holes itself, under `holes.restored`, which settlers never revise (`cluster/store/restored_usage.py`). It does so for verdicts that the recount needs and cannot read, for entries that were dropped though the restored checkpoint had not reached them, and for an empty log.
 
-**What was rejected.** Listing empty logs in a backup's manifest would not help the backups that exist. A hole from the start of time is always safe, but would put every invoice in doubt after the loss of one hour. So a hole begins nine days before the missing verdicts, which is as long as a request with no new fact stays open.
+**What was rejected.** Listing empty logs in a backup's manifest would not help the backups that exist. A hole from the start of time is always safe, but would put every invoice in doubt after the loss of one hour. So a hole begins nine days before the missing verdicts, which is as long as a request with no new fact stays open. Records can come later than that, so each checkpoint also has the longest time from any request's arrival to its verdict, and the hole reaches back as far. With no checkpoint, it begins at the start of time.
 
 **Cost.** Holes are wider than the loss. Release 0.4.0 does not read the key, so after a rollback it does not list them.
 
-**What is left.** A request whose records came over nine days late, and whose total and verdict are both lost, is in no hole. A hole is itself a key, and is lost if its file is.
+**What is left.** A rollback to 0.4.0 forgets that longest time. A restore's own hole is a key, and is lost if a later restore lacks its file.
 
 **Test.** `tests/cluster/store/archive/test_recounting_usage.py`.

@@ -8,9 +8,11 @@ from msgspec.structs import replace
 
 from lanternfall.records import corrections, usage
 from lanternfall.records.corrections import NO_BILL, Rebill, save_rebills
+from lanternfall.records.log import Kind
+from lanternfall.records.spares import spares_in
 from lanternfall.records.usage import Query, add_usage, export_usage, read_time_s
 from lanternfall_lab.emulation.memory_log import MemoryTable
-from tests.records.rig import NOON_MS, Rig
+from tests.records.rig import DEADLINE_MS, NOON_MS, Rig, ended, request
 from tests.records.test_usage import HOUR_MS, verdict
 
 WHOLE, PART = (1, 100, 0, 10, 0, 0, 0), (1, 100, 0, 4, 0, 0, 0)
@@ -58,3 +60,13 @@ async def test_corrections_count_toward_a_page(monkeypatch):
         pages.append(page := await export_usage(rig.table, query))
         query = Query(from_s=read_time_s(page.next_from or "0", "from"))
     assert [(len(page.data), len(page.corrections)) for page in pages] == [(2, 120), (2, 120), (1, 60)]
+
+
+async def test_a_settler_copies_its_corrections_into_the_log():
+    rig = Rig()
+    for position in 1, 2:
+        await rig.ship(ended(request(position), ending="cancelled", position=position, call=b"call"))
+        await rig.mark(DEADLINE_MS)
+        await rig.settle()
+    (copy,) = rig.store.pages[Kind.TRACES, 0]
+    assert [each.request_id for each in spares_in(copy.body).rebills] == [request(1).id]

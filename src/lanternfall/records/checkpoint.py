@@ -89,6 +89,7 @@ class Checkpoint(Struct, frozen=True, kw_only=True, tag=1):
     carrier_chunks: tuple[int, int] = (0, 0)  # These two are like those of calls.
     carriers: bytes = b""
     has_carriers: bool = False  # Release 0.4.0 drops those two.
+    longest_wait_ms: int = 0  # From the arrival of any request to its verdict.
     withdrawals: list[Withdrawal] = []  # They were found as it was saved, so its carriers lack them.
 
 

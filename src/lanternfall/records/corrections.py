@@ -12,6 +12,7 @@ of their time of arrival. So a few take one key, no value outgrows the store, an
 import asyncio
 from collections import defaultdict
 from collections.abc import Iterable
+from operator import attrgetter
 from zlib import crc32
 
 import msgspec
@@ -133,13 +134,14 @@ async def read_rebills(
 async def _read_tree(table: Table, keys: list[str]) -> list[Rebill]:
     """Returns those that change a bill. Each starts from what the one before it left."""
     keys = sorted(key for key in keys if not key.rpartition(".")[2].startswith(_OF_HOUR))
-    changes, bills = list[Rebill](), dict[str, Rebill]()
+    stored: list[Rebill] = []
     for entry in await map_concurrently(table.get, keys):
-        for each in _decode(entry.value):
-            last = bills.get(each.request_id)
-            if not last or last.turn < each.turn:
-                bills[each.request_id] = each
-                change = replace(each, before=last.after) if last else each
-                changes += [change] * (change.before != change.after)
+        stored += _decode(entry.value)
         await asyncio.sleep(0)
+    changes, lasts = list[Rebill](), dict[str, Rebill]()
+    for each in sorted(stored, key=attrgetter("turn")):
+        last, lasts[each.request_id] = lasts.get(each.request_id), each
+        change = replace(each, before=last.after) if last else each
+        if change.before != change.after:
+            changes.append(change)
     return changes

@@ -61,14 +61,15 @@ def holes_of(verdicts: Iterable[Verdict], coverage: Coverage) -> list[Gap]:
     return holes
 
 
-async def keep_holes(table: Table, holes: list[Gap]) -> None:
-    """Adds holes that nothing can fill."""
+async def keep_holes(table: Table, holes: list[Gap]) -> list[Gap]:
+    """Adds holes that nothing can fill. If there are any, it returns all such."""
     while holes:
         entry = await table.get(_LASTING_HOLES)
         stored = decode_holes(entry.value) if entry.revision else []
         joined = _joined([*stored, *holes])
         if joined == stored or await table.put(_LASTING_HOLES, pack(joined), revision=entry.revision):
-            return
+            return joined
+    return []
 
 
 async def save_holes(table: Table, partition: int, holes: list[Gap], now_ms: int) -> None:

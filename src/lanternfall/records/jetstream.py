@@ -292,6 +292,10 @@ def _subject(kind: Kind, page: int) -> str:
     return f"{stream_name(partition_of(page))}.{kind}.{page:x}"
 
 
+def spares_subject(partition: int) -> str:
+    return _subject(Kind.TRACES, partition)
+
+
 def _entries_in(batch: Batch, gaps_page: int) -> list[Entry]:
     gaps = [Entry(min(last, batch.through), Kind.GAP, gaps_page, b"") for _, last in batch.lost]
     return sorted([*gaps, *map(_entry_of, batch.messages)])

@@ -154,10 +154,13 @@ class Page:
 
     def waiting_calls(self) -> bytes | None:
         """Returns the ends of the calls that its tries have not claimed. Running ones would be too many to name."""
-        tries = [each for each in self.pending.values() if each.call and each.completed_tokens is None]
-        if self.decided or any(each.order is not None and each.order < ENDED for each in tries):
-            return None
-        return b"".join([call_end(each.call) for each in tries])
+        ends = []
+        for each in reversed(self.pending.values()):  # The latest are the likeliest to be running.
+            if each.call and each.completed_tokens is None:
+                if each.order is not None and each.order < ENDED:
+                    return None
+                ends.append(call_end(each.call))
+        return None if self.decided else b"".join(ends)
 
     def knows(self, requests: Iterable[RequestRef | Verdict]) -> bool:
         """Whether it can tell which of them are settled."""

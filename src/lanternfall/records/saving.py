@@ -11,14 +11,14 @@ from msgspec.structs import replace
 from lanternfall.protocol.node import StoreEntry
 from lanternfall.records.carriers import Carriers, Head
 from lanternfall.records.checkpoint import Checkpoint, checkpoint_key, read_checkpoint, stored_form
-from lanternfall.records.corrections import save_rebills
 from lanternfall.records.facts import pack
-from lanternfall.records.holes import holes_in, holes_of, keep_holes, save_holes
+from lanternfall.records.holes import holes_in, holes_of, save_holes
 from lanternfall.records.horizons import NOTHING_COUNTED, Horizon
 from lanternfall.records.log import Kind, Log, Table
 from lanternfall.records.marks import Coverage, Gap
 from lanternfall.records.rereading import reread, verdicts_between
 from lanternfall.records.settler import Settler
+from lanternfall.records.spares import Spares
 from lanternfall.records.tasks import finish_all, map_concurrently
 from lanternfall.records.unproven import Withdrawal, find_withdrawals
 from lanternfall.records.usage import Settled, add_usage, last_counted, save_settled
@@ -196,15 +196,15 @@ class Saver:
         ]
 
         async def add(begun_ms: int) -> None:
-            await keep_holes(self._table, [*lasting_holes, *expired.values()])
-            settler.retention.note_saved(expired)
             if doubted or withdrawn:
                 find = partial(find_withdrawals, self._log, self._bare_table, doubted, withdrawn)
                 withdrawals.extend(await self._call(find))
             for withdrawal in withdrawals:
                 settler.waivers.withdraw(withdrawal, now_ms)
-            await save_rebills(self._table, rebills := settler.waivers.rebills.copy())
-            del settler.waivers.rebills[: len(rebills)]
+            spares = Spares(settler.waivers.rebills.copy(), [*lasting_holes, *expired.values()])
+            await self._call(partial((await spares.save(self._table)).append, self._log, self._partition))
+            settler.retention.note_saved(expired)
+            del settler.waivers.rebills[: len(spares.rebills)]
             del settler.withdrawn_late[: len(withdrawn)]
             await add_usage(self._totals, self._partition, verdicts, checkpoint.through, note_added, begun_ms)
             del settler.uncounted[: len(verdicts)]

@@ -108,6 +108,7 @@ class Settler:
         self._schedulers = start.schedulers.copy() if start.through else SchedulerHorizons(0)
         self._patient_until_ms = start.patient_until_ms
         self._skipped = start.skipped.copy()
+        self._longest_wait_ms = start.longest_wait_ms
         first = Horizon(start.through, self.now_ms + _MARKS_LAG_MS if start.through else 0)
         self._horizons = start.horizons or [first]
         # Of the last request to begin, of those that it has read.
@@ -197,6 +198,8 @@ class Settler:
         for number, page in self._pages.items():
             self._note_first_end(number, page)
         self.coverage.forget_before(self.now_ms - _KEEP_RUNS_MS)
+        first_ms = min([verdict.arrived_ms for _, verdict in self.uncounted], default=FOREVER_MS)
+        self._longest_wait_ms = max(self._longest_wait_ms, self.now_ms - first_ms)
         oldest_first = sorted(self.open_pages, key=lambda number: self.open_pages[number].first_sequence)
         return Checkpoint(
             through=self.through,
@@ -210,6 +213,7 @@ class Settler:
             carrier_chunks=(self.carriers.first_chunk, self.carriers.end_chunk),
             carriers=self.carriers.tail,
             has_carriers=True,
+            longest_wait_ms=self._longest_wait_ms,
             skipped=self._skipped.copy(),
             horizons=self._horizons,
             contests=self.waivers.contests.state(),

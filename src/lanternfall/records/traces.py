@@ -26,6 +26,7 @@ class Traces(Struct, array_like=True, gc=False):
     through: int = 0  # The entry of the last of their verdicts.
     begun_ms: int = 0  # None of their requests began later.
     joined: bytes = b""
+    spares: bytes = b""  # See `spares`.
 
 
 # Release 0.4.0 takes such an entry for a mark that says nothing, and ignores the field after that mark's last.
@@ -37,6 +38,10 @@ _decode = msgspec.msgpack.Decoder(
 
 def trace_of(request_id: str) -> bytes:
     return blake2b(request_id.encode(), digest_size=TRACE_BYTES).digest()
+
+
+def encode_traces(traces: Traces) -> bytes:
+    return pack((*_EMPTY_MARK, traces))
 
 
 def decode_traces(body: bytes) -> Traces:
@@ -71,7 +76,7 @@ class Tracer:
 
     def bodies(self) -> Iterable[tuple[int, bytes]]:
         """Returns each with its page."""
-        return [(page, pack((*_EMPTY_MARK, traces))) for page, traces in self._found]
+        return [(page, encode_traces(traces)) for page, traces in self._found]
 
     def _add(self, page: int, new: Traces) -> None:
         if new.begun_ms <= self._forgotten_ms:

@@ -256,8 +256,10 @@ def through_in(total: bytes) -> int:
 
 
 def missing_days(keys: Collection[str]) -> set[str]:
-    """Returns the keys that a table of those also needs, or an export would pass over some of its totals."""
-    return {f"days.{key.split('.')[1]}" for key in keys if key.startswith("totals.")}.difference(keys)
+    """Returns the keys that a table of those also needs, or an export would pass over some of them."""
+    lists = {"totals": "days", "corrections": "corrected"}
+    words = (key.split(".") for key in keys)
+    return {f"{lists[each[0]]}.{each[1]}" for each in words if each[0] in lists}.difference(keys)
 
 
 async def _days(table: Table) -> list[int]:

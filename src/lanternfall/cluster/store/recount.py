@@ -4,6 +4,8 @@ Each total names the last entry that it includes, so it is short if a later verd
 survive also date the log. So only the entries from the time of the loss are searched, and then those back to the
 first hour that is short. Only a request's first verdict counts, and all of its verdicts are in one page. So the
 count remembers the requests of a page until the search says that the page has no more.
+
+The same search finds the log's copies of corrections and lasting holes (see `records.spares`).
 """
 
 import asyncio
@@ -23,8 +25,10 @@ from lanternfall.cluster.store.archive.ranges import Range, Ranges, missing_from
 from lanternfall.cluster.store.read_ahead import read_ahead
 from lanternfall.cluster.store.sources import Part
 from lanternfall.protocol.node import StoreEntry
+from lanternfall.records.jetstream import spares_subject
 from lanternfall.records.log import Kind
 from lanternfall.records.marks import FOREVER_MS, Gap
+from lanternfall.records.spares import Spares, spares_in
 from lanternfall.records.usage import add_usage, key_of, through_in
 from lanternfall.records.verdicts import Verdict, decode_verdicts
 from lanternfall.runtime.archive import Message
@@ -69,6 +73,8 @@ class _ScratchTable:
     get_from_nearest = get
 
     async def put(self, key: str, value: bytes, *, revision: int | None = None) -> int:
+        if revision == 0 and (await self.get(key)).revision:
+            return 0
         self.written[key] = value
         return 1
 
@@ -80,6 +86,8 @@ class Recount:
     def __init__(self, partition: int, log: LogCopy, usage: Mapping[str, Message]) -> None:
         """Takes what survives of the usage table, by key."""
         self._partition = partition
+        self._usage = usage
+        self._spares: list[Spares] = []
         self._log = log
         self._parts = list(log.parts)
         self._totals = {
@@ -92,7 +100,7 @@ class Recount:
         self.unread: list[Unread] = []
 
     def run(self, lost: Gap, last: int, begun_ms: int) -> dict[str, bytes]:
-        """Returns the keys to write, if the totals written in that time are lost. It counts up to `last`."""
+        """Returns the keys to write, if those written in that time are lost. It counts up to `last`."""
         dated = [
             (self._totals[key].at_ns // 10**6, through)
             for key, through in self._throughs.items()
@@ -104,26 +112,43 @@ class Recount:
             earlier = (each for each in dated if each[0] < at_ms - _MARGIN_MS)
             return max(earlier, default=(0, self._log.origin - 1))
 
-        last = min([last, *(through for at_ms, through in dated if at_ms > lost[1] + _MARGIN_MS)])
-        start, ends = place_before(lost[0]), dict[str, int]()
+        later = (through for at_ms, through in dated if at_ms > lost[1] + _MARGIN_MS)
+        end = min(later, default=max([last, *(part.last for part in self._parts)]))
+        start, ends, last = place_before(lost[0]), dict[str, int](), min(last, end)
         since_ms = FOREVER_MS
-        for message, verdict in self._uncounted(start[1] + 1, last):
-            self._short.add(key_of(verdict, self._partition))
-            ends[message.subject], since_ms = message.seq, min(since_ms, verdict.arrived_ms)
+        for message, verdict in self._uncounted(start[1] + 1, end):
+            if message.seq <= last:
+                self._short.add(key_of(verdict, self._partition))
+                ends[message.subject], since_ms = message.seq, min(since_ms, verdict.arrived_ms)
+        if self._restore_spares():  # A lost key may have had earlier ones of its hour too.
+            since_ms = min([since_ms, *(each.arrived_ms for some in self._spares for each in some.rebills)])
+        found, self._spares = self._spares, []
         earlier = min(start, place_before(since_ms - _HOUR_MS))
         for message, verdict in self._uncounted(earlier[1] + 1, start[1]):
             if key_of(verdict, self._partition) in self._short:
                 ends[message.subject] = max(message.seq, ends.get(message.subject, 0))
-        return self._count((earlier[1] + 1, last), earlier[0], ends, begun_ms)
+        self._spares += found
+        return self._restore_spares() | self._count((earlier[1] + 1, last), earlier[0], ends, begun_ms)
+
+    def _restore_spares(self) -> dict[str, bytes]:
+        """Returns the keys that lack any of those found so far."""
+        table = _ScratchTable(self._usage)
+        rebills = [each for some in self._spares for each in some.rebills]
+        asyncio.run(Spares(rebills, [each for some in self._spares for each in some.holes]).save(table))
+        return table.written
 
     def _through_of(self, verdict: Verdict) -> int:
         return self._throughs.get(key_of(verdict, self._partition), 0)
 
     def _uncounted(self, first: int, last: int) -> Iterator[tuple[Message, Verdict]]:
         """Yields the verdicts in those entries that are later than their totals. Some may be repeats."""
-        for message, verdict in verdicts_in(self._parts, first, last):
-            if not verdict.is_refused and message.seq > self._through_of(verdict):
-                yield message, verdict
+        subject = spares_subject(self._partition)
+        for messages in _oldest_first(self._parts, first, last):
+            copies = (each for each in messages if each.subject == subject and is_intact(each))
+            self._spares += (spares_in(zlib.decompress(each.body)) for each in copies)
+            for message, verdict in _verdicts_of(messages):
+                if not verdict.is_refused and message.seq > self._through_of(verdict):
+                    yield message, verdict
 
     def _count(self, numbers: Range, at_ms: int, ends: dict[str, int], begun_ms: int) -> dict[str, bytes]:
         """`ends` has the last entry that counts in each page, by its subject. `at_ms` dates the first number."""
@@ -165,9 +190,13 @@ class Recount:
 def verdicts_in(readable: list[Part], first: int, last: int) -> Iterator[tuple[Message, Verdict]]:
     """Yields those of these entries, oldest first."""
     for messages in _oldest_first(readable, first, last):
-        for message in filter(_has_verdicts, messages):
-            for verdict in decode_verdicts(zlib.decompress(message.body)):
-                yield message, verdict
+        yield from _verdicts_of(messages)
+
+
+def _verdicts_of(messages: list[Message]) -> Iterator[tuple[Message, Verdict]]:
+    for message in filter(_has_verdicts, messages):
+        for verdict in decode_verdicts(zlib.decompress(message.body)):
+            yield message, verdict
 
 
 def _oldest_first(readable: list[Part], first: int, last: int) -> Iterator[list[Message]]:

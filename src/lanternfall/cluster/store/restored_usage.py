@@ -19,7 +19,10 @@ from lanternfall.records.usage import missing_days
 from lanternfall.runtime.archive import Message
 
 ALL_TIME = 0, FOREVER_MS
-_OPEN_MS = 9 * 24 * 3600_000  # A request with no new fact is settled sooner than this after its arrival.
+_OPEN_MS = (
+    9 * 24 * 3600_000
+)  # A request is settled sooner than this after its arrival, unless its records are late.
+_SLACK_MS = 3600_000
 _MAX_NAMED = 10
 
 
@@ -40,15 +43,17 @@ class UsageRestore:
         """`lost` is the time in which any keys that the table lacks were written."""
         saved = self._usage.get(checkpoint_key(partition))
         checkpoint, saved_ms = (checkpoint_in(saved.body), saved.at_ns // 10**6) if saved else (None, 0)
+        open_ms = max(checkpoint.longest_wait_ms + _SLACK_MS, _OPEN_MS) if checkpoint else FOREVER_MS
         if not checkpoint and (log.left or log.dropped):
             lost = ALL_TIME  # The log was released by a settler of which the table knows nothing.
         if lost and log.last:
             self._warn("usage will be counted again from the records")
-            recount = Recount(partition, copy(), self._usage)
+            changed = {name: Message(0, 0, name, b"", value) for name, value in self._changed.items()}
+            recount = Recount(partition, copy(), self._usage | changed)
             last = checkpoint.through if checkpoint else log.last
             begun_ms = checkpoint.horizons[-1].begun_ms if checkpoint and checkpoint.horizons else FOREVER_MS
             self._changed |= recount.run(lost, last, begun_ms)
-            self._note_unread(log.stream, recount.unread)
+            self._note_unread(log.stream, recount.unread, open_ms)
         if checkpoint and (chunks := made_up_chunks(partition, checkpoint, self._usage, copy)):
             self._changed |= chunks
             self._warn(
@@ -61,9 +66,9 @@ class UsageRestore:
                 "further try of one may be billed too"
             )
         if not log.count:
-            self._add_hole(saved_ms - _OPEN_MS if saved or lost or log.last else self._since_ms, FOREVER_MS)
+            self._add_hole(saved_ms - open_ms if saved or lost or log.last else self._since_ms, FOREVER_MS)
         elif checkpoint and any(last > checkpoint.through for _, last in log.dropped):
-            self._add_hole(saved_ms - _OPEN_MS, log.oldest_at_ns // 10**6 + CLOCK_SLACK_MS)
+            self._add_hole(saved_ms - open_ms, log.oldest_at_ns // 10**6 + CLOCK_SLACK_MS)
 
     def new_keys(self) -> dict[str, Message]:
         """Returns those to add or replace, by their subjects."""
@@ -74,9 +79,9 @@ class UsageRestore:
         keys = (Message(0, 0, f"{USAGE_TABLE}.{key}", b"", value) for key, value in values.items())
         return {each.subject: each for each in keys}
 
-    def _note_unread(self, stream: str, unread: list[Unread]) -> None:
+    def _note_unread(self, stream: str, unread: list[Unread], open_ms: int) -> None:
         for each in unread:
-            self._add_hole(each.after_ms - _OPEN_MS, each.until_ms)
+            self._add_hole(each.after_ms - open_ms, each.until_ms)
         if unread:
             named = ", ".join(f"{each.first} to {each.last}" for each in unread[:_MAX_NAMED])
             more = f", and {len(unread) - _MAX_NAMED:,} more ranges," if len(unread) > _MAX_NAMED else ""

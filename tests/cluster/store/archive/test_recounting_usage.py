@@ -7,6 +7,7 @@ from datetime import UTC, datetime
 from functools import partial
 from itertools import count
 from random import Random
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -16,18 +17,23 @@ from lanternfall.cluster.store import read_ahead, restored_log, seed
 from lanternfall.cluster.store.archive import holdings, parquet
 from lanternfall.cluster.store.archive.shelf import Span
 from lanternfall.cluster.store.recount import LogCopy, Recount
+from lanternfall.cluster.store.restored_usage import UsageRestore
 from lanternfall.cluster.store.sources import Part
 from lanternfall.protocol.node import StoreEntry
 from lanternfall.records.checkpoint import Checkpoint
 from lanternfall.records.facts import pack
+from lanternfall.records.jetstream import spares_subject
 from lanternfall.records.log import Kind
 from lanternfall.records.marks import FOREVER_MS
+from lanternfall.records.spares import Spares
 from lanternfall.records.usage import Query, add_usage, export_usage, key_of
 from lanternfall.records.verdicts import Verdict
 from lanternfall.runtime.archive import Message, release_subject
-from lanternfall_lab.emulation.memory_log import MemoryStore, MemoryTable
+from lanternfall_lab.emulation.memory_log import MemoryLog, MemoryStore, MemoryTable
 from tests.cluster.store.archive import test_restoring_a_bucket
 from tests.cluster.store.archive.test_restoring_a_bucket import CONFIGS
+from tests.records.rig import NOON_MS, Rig, ended, request
+from tests.records.test_corrections import refund
 
 bucket, disk = test_restoring_a_bucket.bucket, test_restoring_a_bucket.disk
 
@@ -271,3 +277,39 @@ def test_a_repeat_is_known_after_millions_of_other_verdicts():
     ]
     made_up = Recount(0, LogCopy(parts, 1, 0, []), {}).run((0, FOREVER_MS), len(parts), FOREVER_MS)
     assert prompt_tokens_in(made_up) == owed([1, 3])
+
+
+@pytest.mark.parametrize("lost_s", [(0, 20), (9000, 9020)], ids=["the first keys", "the last keys"])
+def test_lost_corrections_and_lasting_holes_are_put_back_from_the_log(lost_s):
+    store, messages, keys = MemoryStore(), [], {}
+    for n, at_s in enumerate((10, 9010), 1):
+        earlier = store.table.copy()
+        spares = Spares([refund(n, 5000, 1000 * at_s)], [(n * 1000, n * 1000 + 1)])
+        asyncio.run(asyncio.run(spares.save(MemoryTable(store))).append(MemoryLog(store), 0))
+        body = zlib.compress(store.partitions[0][-1].body)
+        messages.append(Message(n, at_s * 10**9, spares_subject(0), b"", body))
+        asyncio.run(add_usage(MemoryTable(store), 0, [(n, replace(verdict(n), arrived_ms=1000 * at_s))], n))
+        for key, entry in store.table.items() - earlier.items():
+            keys[key] = Message(n, at_s * 10**9, key, b"", entry.value)
+    before = asyncio.run(export_usage(MemoryTable(store), Query()))
+    surviving = {key: each for key, each in keys.items() if not lost_s[0] < each.at_ns // 10**9 < lost_s[1]}
+    parts = [Part("", each.seq, each.seq, 1, bytes, lambda _, each=each: [each]) for each in messages]
+    made_up = Recount(0, LogCopy(parts, 1, 1, []), surviving).run((1000 * lost_s[0], 1000 * lost_s[1]), 1, 0)
+    store.table.clear()
+    for key, value in ({key: each.body for key, each in surviving.items()} | made_up).items():
+        store.table[key] = StoreEntry(value, 1)
+    after = asyncio.run(export_usage(MemoryTable(store), Query()))
+    assert (len(after.corrections), after.corrections, after.holes) == (2, before.corrections, before.holes)
+
+
+@pytest.mark.parametrize("late_days", [1, 20])
+async def test_the_hole_of_lost_verdicts_reaches_back_to_the_latest_records_that_a_settler_has_had(late_days):
+    rig, settled_ms = Rig(), NOON_MS + late_days * 24 * 3600_000
+    await rig.mark(settled_ms)
+    await rig.ship(ended(request()))
+    await rig.settle()
+    saved = Message(1, settled_ms * 10**6, "", b"", rig.store.table["checkpoint.0"].value)
+    restore = UsageRestore({"usage.checkpoint.0": saved}, 0, pytest.fail)
+    restore._now_ms = settled_ms
+    restore.mend(0, SimpleNamespace(count=0, last=0), None, None)
+    assert [after_ms < NOON_MS for after_ms, _ in restore.holes] == [True]
