@@ -1064,6 +1064,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A passthrough died with its pod while its client was away, even with the plugin](bugs/bug-a-passthrough-died-with-its-pod-while-its-client-was-away.md)
 - [A pod under notice drained until it was too late to exit](bugs/bug-a-pod-drains-until-too-late-to-exit.md)
 - [A pool with `max_pods = 0` kept its pod while a need relied on it](bugs/bug-a-pool-with-no-quota-kept-a-needed-pod.md)
+- [A restore that counted usage again dropped its corrections](bugs/bug-a-recount-dropped-corrections.md)
 - [A recount left out long requests, and read the whole log](bugs/bug-a-recount-drops-long-requests.md)
 - [A recount tried every file in cold storage](bugs/bug-a-recount-tries-all-of-cold-storage.md)
 - [A restore succeeded though its bucket refused the latest keys](bugs/bug-a-refused-restore-succeeds.md)

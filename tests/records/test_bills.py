@@ -431,6 +431,24 @@ async def test_a_resume_from_before_the_first_token_keeps_the_cache_hit(rig, sec
     assert rig.verdicts()[REF.id].cached_tokens == hit
 
 
+@pytest.mark.parametrize(("is_makers_unconfirmed", "hit"), [(False, 64), (True, None)])
+@pytest.mark.parametrize("makers_rank", [1, 3])
+def test_of_two_resumes_at_once_only_the_plan_that_made_the_token_must_be_confirmed(
+    makers_rank, is_makers_unconfirmed, hit
+):
+    def plans(number, awaits_prefix):
+        return (replace(PLAN, cached_tokens=64, number=number, awaits_prefix=awaits_prefix),)
+
+    left = {"ending": "cancelled", "position": 0, "cached_tokens": None}
+    made = {"rank": makers_rank, "cached_tokens": None, "first_token_ms": NOON_MS + 9}
+    legs = [
+        ended(REF, **left, plans=plans(0, False)),
+        ended(REF, leg=7, **made, plans=plans(7, is_makers_unconfirmed)),
+        ended(REF, leg=8, rank=2, **left, plans=plans(8, not is_makers_unconfirmed)),
+    ]
+    assert outcome(legs).cached_tokens == hit
+
+
 @pytest.mark.parametrize("seed", range(5))
 async def test_hang_ups_repeats_and_mismatches_gain_no_more_than_the_credit(rig, seed):
     rng, runner, used_tokens = Random(seed), rig.runner(), 0

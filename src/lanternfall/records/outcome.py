@@ -6,6 +6,7 @@ repeats make no difference.
 
 from collections.abc import Iterable, Mapping
 from enum import Enum, auto
+from operator import attrgetter
 from typing import Literal
 
 from msgspec import Struct
@@ -194,17 +195,21 @@ def cache_hit(deciding: Fact, legs: tuple[Fact, ...]) -> int | None:
         if leg.first_token_ms and leg.cached_tokens is not None:
             return leg.cached_tokens
     # A resume made that token. Its pod may have had less than the first, or more, if the request had left it there.
-    made_ms = min((leg.first_token_ms for leg in legs if leg.first_token_ms), default=deciding.at_ms)
+    maker = min(
+        (leg for leg in legs if leg.first_token_ms), key=attrgetter("first_token_ms"), default=deciding
+    )
+    made_ms = maker.first_token_ms or deciding.at_ms
     plans = [
         plan for leg in legs for plan in leg.plans if plan.predicted_s is not None and plan.at_ms <= made_ms
     ]
     is_traced = not legs[0].leg and not all(leg.start_position for leg in legs[1:])
     if not (is_traced and plans) or any(plan.estimated for plan in plans):
         return None
-    # An earlier plan's hit only caps that of the last, so it need not have come true.
-    *earlier, last = plans
+    # Any other plan's hit only caps that of the one that made it, so it need not have come true.
+    own = [(plan.number, plan.decode_pod) for plan in maker.plans if plan.at_ms <= made_ms][-1:]
+    *others, last = sorted(plans, key=lambda plan: (plan.number, plan.decode_pod) in own)
     hit = confirmed_hit(last, legs) if last.awaits_prefix else last.cached_tokens or 0
-    return None if hit is None else min([hit, *(plan.cached_tokens or 0 for plan in earlier)])
+    return None if hit is None else min([hit, *(plan.cached_tokens or 0 for plan in others)])
 
 
 def confirmed_hit(plan: Plan, legs: Iterable[Fact]) -> int | None:

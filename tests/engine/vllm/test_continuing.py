@@ -330,6 +330,20 @@ def test_a_resume_from_before_the_cut_gets_an_error_and_no_made_up_logprobs():
     run(story)
 
 
+def test_a_completed_reply_is_fetched_again_with_the_logprobs_from_before_its_cut():
+    async def story(world):
+        reader = await start_on(world, 0, LOGPROBS | {"max_tokens": 350}, **{"X-Resumable": 1})
+        await kill(world)
+        await reader.task
+        body, early = LOGPROBS | {"max_tokens": 350}, {"Last-Event-ID": reader.event_ids[3]}
+        await (again := Reader(world, body, 2, **early)).task
+        assert (reader.error, again.error, len(replies_asked(world))) == (None, None, 2)
+        logprobs = again.reply["logprobs.tokens"]
+        assert len(logprobs) > 300 and logprobs == reader.reply["logprobs.tokens"][-len(logprobs) :]
+
+    run(story)
+
+
 def test_a_token_whose_logprobs_were_lost_on_the_way_is_not_restored(monkeypatch):
     async def lose_deltas_and_die(world):
         send = Host.send

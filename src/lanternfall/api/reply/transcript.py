@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 from zlib import crc32
 
 import msgspec
+from msgspec.structs import replace
 
 from lanternfall.api.dialects.base import RAW
 from lanternfall.api.reply.deltas import BlockOrder, Choice
@@ -25,6 +26,8 @@ from lanternfall.protocol.tokens import GOES_ON, TOKEN_BYTES
 _DELTA_OVERHEAD_BYTES = 200  # Of the Python objects around a delta's bytes.
 _ARRAY_OF = b"\xdd"  # In MessagePack, before its length.
 _NEXT_ATTEMPT = Delta(b"", b"")  # Among the deltas that wait, it parts one attempt's from the next's.
+
+_decode_deltas = msgspec.msgpack.Decoder(list[Delta]).decode
 
 Run = TypeVar("Run", str, list[Any])
 _Progress = dict[str, tuple[int, int]]  # By field: its length, and the checksum of that much.
@@ -149,6 +152,28 @@ class Transcript:
         return run[repeated:]
 
 
+class _EarlierLogprobs:
+    """Those of the attempts so far. One that was restored has none for the tokens that it was given."""
+
+    def __init__(self, deltas: list[Delta]) -> None:
+        self._lists = defaultdict[str, list[Any]](list)
+        for delta in (each for each in deltas if b'"logprobs"' in each.choice):
+            for name, run in (msgspec.json.decode(delta.choice).get("logprobs") or {}).items():
+                self._lists[name] += run or ()
+
+    def filled_in(self, delta: Delta) -> Delta:
+        """Takes each delta of the next attempt, in order."""
+        if not any(self._lists.values()):
+            return delta
+        choice = msgspec.json.decode(delta.choice)
+        for name, run in (choice.get("logprobs") or {}).items():
+            earlier = self._lists[name]
+            for at, each in enumerate(earlier[: len(run or ())]):
+                run[at] = each if run[at] is None else run[at]
+            del earlier[: len(run or ())]
+        return replace(delta, choice=msgspec.json.encode(choice))
+
+
 class DeltaSource:
     """The source of a passthrough reply: its tool calls, reasoning and logprobs, as the engine's parsers gave them.
 
@@ -191,6 +216,7 @@ class DeltaSource:
         self._packed = bytearray()
         self._packed_count = 0
         self._has_packed_all = False
+        self._earlier: _EarlierLogprobs | None = None
 
     @property
     def mark(self) -> str:
@@ -213,11 +239,13 @@ class DeltaSource:
             self._end_attempt(position)
             self._received_tokens = 0
             del self._tokens[:]
+            packed = self.packed_deltas() if self._packed else None
+            self._earlier = _EarlierLogprobs(_decode_deltas(packed)) if packed else None
             self._forget_packed(starts_again=self._is_resumable)
         if self._spell:
             self._tokens.frombytes(b"".join([delta.tokens for delta in deltas]))
         if self._has_packed_all:
-            self._pack(deltas)
+            self._pack(list(map(self._earlier.filled_in, deltas)) if self._earlier else deltas)
         for delta in deltas:
             self._received_tokens += len(delta.tokens) // TOKEN_BYTES
             self._waiting.append((self._received_tokens, delta))
@@ -266,7 +294,7 @@ class DeltaSource:
 
     def load_deltas(self, packed: bytes, tokens: bytes) -> bool:
         try:
-            deltas = msgspec.msgpack.decode(packed, type=list[Delta])
+            deltas = _decode_deltas(packed)
         except msgspec.DecodeError:
             return False
         if is_whole := b"".join([delta.tokens for delta in deltas]) == tokens:
