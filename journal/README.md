@@ -1044,6 +1044,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A frozen scheduler billed a call that had timed out](bugs/bug-a-frozen-scheduler-billed-a-call-that-timed-out.md)
 - [A second settler's verdicts and copies changed bills once records had been dropped](bugs/bug-a-frozen-settlers-verdicts-were-counted-again.md)
 - [A hole missed the hour of its requests](bugs/bug-a-hole-missed-the-hour-of-its-requests.md)
+- [A kept reply lacked the logprobs from before its failover](bugs/bug-a-kept-reply-lacked-its-first-logprobs.md)
 - [A large hour could not be exported, and a smaller one paused streams](bugs/bug-a-large-hour-could-not-be-exported.md)
 - [A late resume got the ending of a request that was final as cancelled](bugs/bug-a-late-resume-completed-a-cancelled-request.md)
 - [A withdrawal that came after its verdict changed no bill](bugs/bug-a-late-withdrawal-changed-no-bill.md)

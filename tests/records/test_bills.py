@@ -16,6 +16,8 @@ from lanternfall.records.log import Kind
 from lanternfall.records.lookups import NotAccepted
 from lanternfall.records.marks import FOREVER_MS, Mark, encode_mark
 from lanternfall.records.outcome import outcome
+from lanternfall.records.roster import retirement
+from lanternfall.records.shipping import Shipper
 from lanternfall.records.usage import Correction, Query, export_usage
 from lanternfall.records.verdicts import AWAIT_RECEIPT_MS, append_verdicts, verdict_of
 from lanternfall.records.waivers import (
@@ -391,6 +393,54 @@ async def test_a_try_that_was_waived_beside_a_completion_is_billed_once_that_is_
     await billed(rig)
     assert await corrected_bills(rig) == {NEXT.id: 3}
     assert (await export_usage(rig.table, Query(to_s=NOON_MS // 1000 + 7 * 3600))).corrections == []
+
+
+@pytest.mark.parametrize("call", [b"", CALL], ids=["no key", "a key"])
+@pytest.mark.parametrize("order", [1, -1])
+async def test_resumes_that_only_a_retired_trio_had_raise_the_bill_when_they_come(rig, call, order):
+    await rig.mark(NOON_MS, FAR, FAR)
+    await Shipper(rig.log).mark(retirement("x+y+z", NOON_MS + 500))
+    await rig.ship(ended(REF, ending="cancelled", position=3, call=call, retired=()))
+    rows = await billed(rig, DEADLINE_MS + 60_000)
+    resumes = [
+        ended(REF, ending="cancelled", leg=7, rank=1, position=6),
+        ended(REF, leg=8, rank=2, position=9),
+    ]
+    for end in resumes[::order] * 2:
+        await rig.ship(end)
+        assert await billed(rig) == rows == [(1, 100, 3, 0)]
+    assert await corrected_bills(rig) == {REF.id: 9}
+
+
+async def test_a_waived_try_that_a_retired_trio_completed_takes_its_calls_bill(rig):
+    await rig.mark(NOON_MS, FAR, FAR)
+    await Shipper(rig.log).mark(retirement("x+y+z", NOON_MS + 500))
+    left = {"ending": "cancelled", "call": CALL, "retired": ()}
+    await rig.ship(ended(REF, position=3, **left), ended(NEXT, position=5, **left))
+    for _ in range(2):
+        await billed(rig, DEADLINE_MS + 60_000)
+    await rig.ship(ended(REF, leg=7, rank=1, position=4))
+    assert await billed(rig) == [(1, 100, 5, 1)]
+    assert await corrected_bills(rig) == {REF.id: 4}
+
+
+@pytest.mark.parametrize("has_rival", [False, True])
+async def test_a_crowded_partition_remembers_only_the_bills_of_calls_that_have_a_rival(
+    rig, monkeypatch, has_rival
+):
+    monkeypatch.setattr("lanternfall.records.contests._MAX_CLAIMS", 2)
+    for at_ms in range(NOON_MS - 60_000, NOON_MS + 1, 5000):
+        await rig.mark(at_ms)
+    await rig.ship(*(ended(request(n, 4), call=b"%d" % n, at_ms=NOON_MS + 2000) for n in range(10)))
+    await rig.ship(*[ended(REF, call=b"0", position=7)] * has_rival)
+    await billed(rig, NOON_MS + 3000)
+    checkpoint, _ = await read_checkpoint(rig.table, 0)
+    assert {each.key[-1:] for each in carriers._carriers_in(checkpoint.carriers)} == (
+        {b"0"} if has_rival else set()
+    )
+    assert (REF.id if has_rival else request(0, 4).id) in (bills := await corrected_bills(rig)) and len(
+        bills
+    ) == 10
 
 
 async def test_tries_that_each_outdo_the_last_gain_no_more_than_the_credit(rig):

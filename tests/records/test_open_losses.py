@@ -10,7 +10,6 @@ from lanternfall.records.shipping import Shipper
 from tests.records.recorders import FIRST, STORE, Fleet, running
 from tests.records.rig import DEADLINE_MS, NOON_MS, Rig, ended, request
 from tests.records.test_expiry import neighbours, requests_billed
-from tests.records.test_usage import FAR, holes_after
 
 
 def is_open(reason):
@@ -29,14 +28,6 @@ async def test_a_retired_trios_request_is_billed_after_its_neighbours_were_dropp
     await rig.drop_all()
     await rig.ship(late)
     assert await requests_billed(rig) == 3
-
-
-@pytest.mark.parametrize("days", [6, pytest.param(8, marks=is_open("It is taken for stopped after a week."))])
-async def test_a_retired_trios_hole_is_open_until_it_is_said_to_have_stopped(days):
-    rig = Rig()
-    await rig.mark(NOON_MS, FAR, FAR)
-    await Shipper(rig.log).mark(retirement("+".join(FAR), NOON_MS + 120_000))
-    assert [hole.until for hole in await holes_after(rig, days * 24 * 60)] == [None]
 
 
 @pytest.mark.parametrize("after_s", [20, pytest.param(5, marks=is_open("Marks do not name their store."))])

@@ -170,7 +170,7 @@ async def test_one_that_lost_its_disks_is_a_hole_for_good(is_retired):
 
 @pytest.mark.parametrize(
     ("stopped_after_minutes", "until"),
-    [(None, "2027-01-15T12:02:01Z"), (0, "2027-01-08T12:02:01Z"), (8, "2027-01-08T12:10:01Z")],
+    [(None, None), (0, "2027-01-08T12:02:01Z"), (8, "2027-01-08T12:10:01Z")],
 )
 async def test_a_retired_trio_may_serve_on_until_it_is_said_to_have_stopped(stopped_after_minutes, until):
     async def retire_at(minutes, **options):
@@ -186,9 +186,15 @@ async def test_a_retired_trio_may_serve_on_until_it_is_said_to_have_stopped(stop
         await retire_at(2 + stopped_after_minutes, has_stopped=True)
     for days in 1, 6, 8, 30:
         holes = await holes_after(rig, days * 24 * 60)
-        assert holes == [
-            Hole("2027-01-08T12:00:00Z", until if days > 7 or stopped_after_minutes is not None else None)
-        ]
+        assert holes == [Hole("2027-01-08T12:00:00Z", until)]
+
+
+async def test_a_trio_that_the_release_before_retired_is_taken_to_have_stopped_after_a_week():
+    rig = Rig()
+    await rig.mark(NOON_MS, FAR, FAR)
+    await Shipper(rig.log).mark(Mark(*astuple(retirement("x+y+z", NOON_MS + 120_000))[:10]))
+    await holes_after(rig, 5)
+    assert await holes_after(rig, 8 * 24 * 60) == [Hole("2027-01-08T12:00:00Z", "2027-01-15T12:02:01Z")]
 
 
 async def test_a_rollback_does_not_forget_that_a_trio_has_stopped():

@@ -44,6 +44,7 @@ class ContestsState(Struct, frozen=True, array_like=True):
     words: dict[str, dict[str, _Word]] = {}  # By trio and recorder.
     marked_ms: int = 0  # A time that passes only while marks reach the log.
     unheard_until_ms: int = 0  # A try that arrived by then may have won without all its rivals being heard.
+    closed_until_ms: int = 0  # And one that arrived by then, though an earlier rival has been heard.
 
 
 class Contests:
@@ -52,12 +53,13 @@ class Contests:
         self._claims = OrderedDict((claim.call, claim) for claim in state.claims)
         self._words = {trio: words.copy() for trio, words in state.words.items()}
         self._marked_ms = state.marked_ms
-        self.unheard_until_ms = state.unheard_until_ms
+        self.unheard_until_ms, self.closed_until_ms = state.unheard_until_ms, state.closed_until_ms
         self.shipped_ms = min(map(self._shipped_by_trio_ms, self._words.values()), default=FOREVER_MS)
 
     def state(self) -> ContestsState:
         words = {trio: words.copy() for trio, words in self._words.items()}
-        return ContestsState(list(self._claims.values()), words, self._marked_ms, self.unheard_until_ms)
+        times_ms = self._marked_ms, self.unheard_until_ms, self.closed_until_ms
+        return ContestsState(list(self._claims.values()), words, *times_ms)
 
     def begin(self, claim: CallClaim) -> None:
         """Takes a call's first claim."""
@@ -65,13 +67,13 @@ class Contests:
             self._claims[claim.call] = claim
             if len(self._claims) > _MAX_CLAIMS:
                 _, closed = self._claims.popitem(last=False)
-                self.unheard_until_ms = max(self.unheard_until_ms, closed.at_ms)
+                self.closed_until_ms = max(self.closed_until_ms, closed.at_ms)
 
     def loser(self, claim: CallClaim) -> CallClaim:
         """Takes a further claim on a call, and returns the one that is now known to be a repeat."""
         leader = self._claims.get(claim.call)
         if not leader and claim.at_ms <= self.shipped_ms < FOREVER_MS:  # Its receipt was held up.
-            self.unheard_until_ms = max(self.unheard_until_ms, self.shipped_ms)
+            self.closed_until_ms = max(self.closed_until_ms, self.shipped_ms)
         if not leader or not 0 < claim.at_ms < leader.at_ms:
             return claim
         del self._claims[claim.call]

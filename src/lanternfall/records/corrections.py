@@ -1,6 +1,6 @@
 """Keeps the changes to a bill that are made when the truth comes after a verdict.
 
-A completion may be withdrawn (see `unproven`), or another try of its call may turn out to be the one to bill (see
+A missing end may come late (see `truths`), or another try of its call may turn out to be the one to bill (see
 `carriers`). A final answer never changes, and a row stays the sum of its final answers. So each change is kept
 beside the totals. It says what the bill now is, and its place follows from its request alone. So one that is
 written twice, or for two reasons, counts once.

@@ -37,12 +37,17 @@ def holes_in(coverage: Coverage, oldest_pending_ms: int = FOREVER_MS) -> list[Ga
 
 
 def _while_retired(coverage: Coverage) -> Iterator[Gap]:
-    """A retired trio may only be cut off, and save more, until it is known or taken to have stopped."""
+    """A retired trio may only be cut off, and save more, until it is known to have stopped.
+
+    Nobody could say so of one that release 0.4.0 retired, so that is taken to have stopped after a week.
+    """
     for trio, retired_ms, back_ms in coverage.retirements():
-        marks = (each for each in coverage.marks_of(trio) if each.recorder == OPERATOR and each.shipped_ms)
-        stops_ms = (each.started_ms for each in marks if each.started_ms >= retired_ms)
-        gone_ms = retired_ms + DOUBTED_FOR_MS
-        end_ms = min([back_ms, gone_ms if gone_ms < coverage.newest_ms else FOREVER_MS, *stops_ms])
+        marks = [each for each in coverage.marks_of(trio) if each.recorder == OPERATOR]
+        stops_ms = [each.started_ms for each in marks if each.shipped_ms and each.started_ms >= retired_ms]
+        is_old = any(each.started_ms == retired_ms and not each.is_open_ended for each in marks)
+        if is_old and (gone_ms := retired_ms + DOUBTED_FOR_MS) < coverage.newest_ms:
+            stops_ms.append(gone_ms)
+        end_ms = min([back_ms, *stops_ms])
         if end_ms > retired_ms:
             yield retired_ms, end_ms
 

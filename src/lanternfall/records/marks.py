@@ -59,6 +59,7 @@ class Mark(Struct, frozen=True, array_like=True, gc=False, tag=1):
     has_left: bool = False  # It closed since its fleet file no longer has the trio.
     incarnation: int = 0  # Only in a scheduler's start mark.
     has_stopped: bool = False  # Its run has stopped in order, and shipped all.
+    is_open_ended: bool = False  # A retirement by a release that can also say when its trio has stopped.
 
     @property
     def key(self) -> tuple[str, str, int]:

@@ -113,6 +113,7 @@ class Page:
         FOREVER_MS  # The first beginning of those that the entry being applied has made pending.
     )
     unfinished: set[str] = field(default_factory=set)  # Those in `settled` that were not found completed.
+    doubted: set[str] = field(default_factory=set)  # Those in `settled` that are in doubt.
     pending: dict[str, Pending] = field(default_factory=dict)
     decided: dict[str, Pending] = field(default_factory=dict)  # Their verdicts have yet to be read back.
     may_claim: dict[str, Pending] = field(default_factory=dict)  # Tries that were seen to lack a receipt.

@@ -46,7 +46,8 @@ def listed_trios(*coverages: Coverage) -> list[ListedTrio]:
 
 def retirement(trio: str, at_ms: int, *, has_stopped: bool = False) -> Mark:
     """Returns the mark after which a trio is not waited for. Requests since its own last marks settle in doubt."""
-    return Mark(trio, OPERATOR, at_ms, at_ms, at_ms, at_ms, is_closing=True, shipped_ms=at_ms * has_stopped)
+    mark = Mark(trio, OPERATOR, at_ms, at_ms, at_ms, at_ms, is_closing=True, shipped_ms=at_ms * has_stopped)
+    return replace(mark, is_open_ended=True)
 
 
 def retirements_of_stopped(

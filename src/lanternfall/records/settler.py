@@ -42,7 +42,7 @@ from lanternfall.records.retirements import (
     tag_of,
 )
 from lanternfall.records.traces import decode_traces, each_trace, trace_of
-from lanternfall.records.unproven import is_withdrawal
+from lanternfall.records.truths import is_withdrawal
 from lanternfall.records.unread import UnreadPages
 from lanternfall.records.verdicts import MAX_DOUBT_MS, Verdict, decode_verdicts, due_of, verdict_of
 from lanternfall.records.waivers import Calls, Waivers
@@ -102,7 +102,7 @@ class Settler:
         self.claims: dict[str, Fact] = {}  # By request: those that must be appended.
         self.has_put_off = False  # This round has left a verdict for the next.
         self.contradicted: list[str] = []  # The requests that completed, though their verdicts say otherwise.
-        self.withdrawn_late: list[Fact] = []  # After their verdicts (see `unproven`).
+        self.late_ends: list[Fact] = []  # They came after their verdicts (see `truths`).
         self._doubted_until_ms = start.doubted_until_ms
         self._awaited = Awaited(start.awaited)
         self._schedulers = start.schedulers.copy() if start.through else SchedulerHorizons(0)
@@ -119,8 +119,8 @@ class Settler:
         self._reached_ms = 0  # No trio has been silent since before this time.
         self.waivers = Waivers(calls, start, carriers)
         self.carriers = self.waivers.carriers
-        for withdrawal in start.withdrawals:
-            self.waivers.withdraw(withdrawal, self.now_ms)
+        for truth in start.truths:
+            self.waivers.revise(truth, self.now_ms)
         self._pages: OrderedDict[int, Page] = OrderedDict()  # The least recently used is first.
         self._held = 0
         self._unheld_until_ms = (
@@ -591,6 +591,7 @@ class Settler:
                 self._resize(page, -len(page.settled))
                 page.settled.clear()
                 page.unfinished.clear()
+                page.doubted.clear()
                 page.renew_agenda()
                 page.pending, page.decided = (
                     dict(page.pending.items()),
@@ -711,8 +712,8 @@ class Settler:
             if request.id in page.unfinished and is_receipt(fact):
                 page.unfinished.remove(request.id)
                 self.contradicted.append(request.id)
-            elif request.id not in page.unfinished:
-                self._note_if_withdrawn(page, fact)
+            if fact.ending and request.id in page.doubted:
+                self._note_late_end(page, fact)
             return None
         if request.id in page.decided:  # Who claims a call must follow from the log's order alone.
             if claim := page.decided[request.id].note(fact):
@@ -723,10 +724,12 @@ class Settler:
                 pending.order = None
                 pending.keep(pending.decoded_facts())
         elif page.traced and trace_of(request.id) in page.traced:
-            self._note_if_withdrawn(page, fact)
+            if is_withdrawal(fact):
+                self._note_late_end(page, fact)
             return None
         elif not self._is_new(page, begun_ms):
-            self._note_if_withdrawn(page, fact)
+            if is_withdrawal(fact):
+                self._note_late_end(page, fact)
             if not page.is_loading:
                 self._expire(fact)
             return None
@@ -749,9 +752,9 @@ class Settler:
         page.heard_ms.append((request.arrived_ms, begun_ms))
         return pending
 
-    def _note_if_withdrawn(self, page: Page, fact: Fact) -> None:
-        if is_withdrawal(fact) and not page.is_loading:
-            self.withdrawn_late += decode_facts(pack([fact]))
+    def _note_late_end(self, page: Page, fact: Fact) -> None:
+        if not page.is_loading:
+            self.late_ends += decode_facts(pack([fact]))
 
     def _expire(self, fact: Fact) -> None:
         """It is surely a repeat if every trio has vouched for its time, since its request was then in the log."""
@@ -810,6 +813,8 @@ class Settler:
                     page.heard_ms.append((verdict.arrived_ms, self.begun_ms))
                 if verdict.status != "completed" and not any(map(is_receipt, decode_facts(verdict.legs))):
                     page.unfinished.add(verdict.id)
+                if verdict.is_in_doubt:
+                    page.doubted.add(verdict.id)
         self._resize(page, len(firsts) - freed)
         return firsts
 

@@ -456,7 +456,7 @@ class _Stages:
         began_s = loop.time()
         while True:
             await rest(pace.round_s)
-            is_busy = self._settler.uncounted or self._settler.withdrawn_late or self._has_more
+            is_busy = self._settler.uncounted or self._settler.late_ends or self._has_more
             if loop.time() >= began_s + (pace.usage_s if is_busy else pace.idle_s):
                 began_s = loop.time()
                 await self._save(is_working=not self._is_log_away)

@@ -23,7 +23,7 @@ from lanternfall.records.facts import Resumes, decode_facts
 from lanternfall.records.marks import FOREVER_MS
 from lanternfall.records.outcome import Bill, Outcome
 from lanternfall.records.tries import NO_BILL, Rank, Tries
-from lanternfall.records.unproven import Withdrawal
+from lanternfall.records.truths import Truth
 from lanternfall.records.verdicts import Verdict
 
 KEY_BYTES = 8
@@ -250,31 +250,35 @@ class Waivers:
         if call and not verdict.is_free:
             self._choose_carrier(verdict, call, completed_ms)
 
-    def withdraw(self, withdrawal: Withdrawal, now_ms: int) -> None:
-        """Takes what was not sent off the bill, which then moves if another try is the best. It may be repeated."""
-        verdict, tenant = withdrawal.verdict, withdrawal.verdict.tenant
+    def revise(self, truth: Truth, now_ms: int) -> None:
+        """Bills what was sent. The call's bill then moves if another try is the best. It may be repeated."""
+        verdict, tenant = truth.verdict, truth.verdict.tenant
         call, completed_ms = _call_and_end(verdict)
         first, second = self.carriers.get(key := _key_of(call)), self._second(key)
         known = next((each for each in (first, second) if each and each.request_id == verdict.id), None)
-        was = known or Carrier.of(key, verdict, completed_ms)
-        truth = replace(
-            was,
-            completion_tokens=withdrawal.sent_tokens,
-            completed_ms=was.completed_ms if withdrawal.is_completed else FOREVER_MS,
-            is_free=withdrawal.is_free,
+        # A bill that was moved away, and then forgotten, has had its first turn.
+        was = known or replace(Carrier.of(key, verdict, completed_ms), turns=0 if call else truth.steps)
+        now = replace(
+            was, completion_tokens=truth.sent_tokens, completed_ms=truth.completed_ms, is_free=truth.is_free
         )
-        truth = self._rebill(tenant, was, truth, now_ms)
-        if known and truth != known:
-            self.carriers.put(truth)
-            if known is first and second:
-                self._compare(tenant, call, truth, replace(second, key=key), now_ms)
+        now = self._rebill(tenant, was, now, now_ms)
+        if known and now != known:
+            self.carriers.put(now)
+        if known is first and second:
+            self._compare(tenant, call, now, replace(second, key=key), now_ms)
+        elif first and known is not first and (known or verdict.is_waived):
+            self._compare(tenant, call, first, replace(now, key=key), now_ms)
 
     def _choose_carrier(self, verdict: Verdict, call: bytes, completed_ms: int) -> None:
         key = _key_of(call)
         if not (known := self.carriers.get(key)):
             if completed_ms < FOREVER_MS:
-                has_rival = verdict.arrived_ms <= self.contests.unheard_until_ms or call in self.tries
-                may_matter = has_rival or verdict.is_in_doubt
+                contests, arrived_ms = self.contests, verdict.arrived_ms
+                may_matter = (
+                    arrived_ms <= contests.unheard_until_ms or verdict.is_in_doubt or call in self.tries
+                )
+                if not may_matter and arrived_ms <= contests.closed_until_ms:
+                    may_matter = key in self.waived_tries or call in self._expected_calls
             else:
                 may_matter = not verdict.is_waived or call in self._expected_calls
             if may_matter:

@@ -11,6 +11,7 @@ from lanternfall.records.roster import retirement
 from lanternfall.records.shipping import Shipper
 from lanternfall_lab.emulation.fake_vllm import EOS
 from lanternfall_lab.emulation.memory_log import MemoryLog
+from lanternfall_lab.fuzz.api import exports
 from lanternfall_lab.fuzz.api.run import run_api_seed
 from lanternfall_lab.fuzz.api.world import STORE, World, engine_url, run_in_virtual_time
 from tests.api.test_across_regions import world_of
@@ -120,9 +121,8 @@ def test_a_client_that_left_while_its_first_token_was_on_its_way_can_resume_with
     assert run_in_virtual_time(0, story) == "completed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The verdict does not wait for that trio.")
 def test_a_longer_reply_that_a_retired_trio_saved_is_the_one_that_is_billed():
-    """The campaign has no excuse for this, and fails on it with seed 712000967."""
+    """The verdict does not wait for that trio, so a correction adds the rest."""
 
     async def story(world):
         client, (east, west) = long_client(world), world.schedulers
@@ -147,7 +147,9 @@ def test_a_longer_reply_that_a_retired_trio_saved_is_the_one_that_is_billed():
             True,
         ):
             pytest.fail("The bill must at least be marked as in doubt.")
-        assert billed == len(client.tokens)
+        await asyncio.sleep(20)
+        (correction,) = (await exports.read(world))["corrections"]
+        assert billed + correction["completion_tokens"] == len(client.tokens)
 
     fleet = world_of(east=1, west=1).fleet
     regions = [

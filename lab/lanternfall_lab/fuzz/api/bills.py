@@ -22,6 +22,7 @@ _TOTALS = (
     "prompt_tokens_with_unknown_hit",
 )
 _CORRECTED = [name for name in _TOTALS if name != "waived_requests"]
+_REPLY = _CORRECTED.index("completion_tokens")
 _LAST_EVENTS = ("message", "message_stop", "response.completed", "response.incomplete")
 
 
@@ -190,6 +191,11 @@ def _right_try(purchase: Purchase, tries: list[Answer], corrections: Collection[
             n * (not final.get("waived")) + sum(each[name] for each in own)
             for n, name in zip(whole_bill, _CORRECTED, strict=True)
         ]
+        if final.get(
+            "usage_in_doubt"
+        ):  # An end that came after its verdict may add tokens that were written.
+            written = purchase.deliveries.get(final["id"], Delivery()).written
+            whole_bill[_REPLY] = max(whole_bill[_REPLY], min(bill[_REPLY], written))
         if bill == whole_bill:
             billed.append(final)
         elif any(bill):
