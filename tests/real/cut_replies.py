@@ -49,12 +49,21 @@ def chat(kind: str, number: int, **more: Any) -> dict[str, Any]:
     return body | KINDS[kind] | more
 
 
-def check_valid(kind: str, reply: dict[str, Any]) -> None:
+def lengthened(kind: str, times: int) -> dict[str, Any]:
+    """The fields that make such a reply so many times as long. That of `tools` is the longest already."""
+    if "response_format" in KINDS[kind]:
+        schema = SCHEMA | dict.fromkeys(("minItems", "maxItems"), times * STOPS)
+        form = {"type": "json_schema", "json_schema": {"name": "report", "schema": schema}}
+        return {"response_format": form, "max_tokens": 900 * times}
+    return {"max_tokens": times * LONG["max_tokens"]} if "ignore_eos" in KINDS[kind] else {}
+
+
+def check_valid(kind: str, reply: dict[str, Any], times: int = 1) -> None:
     """`reply` is a choice, added up. A grammar or a budget that was out of step would break one of these."""
     if kind in ("penalties", "logprobs"):
-        assert (len(reply["token_ids"]), reply["finish_reason"]) == (LONG["max_tokens"], "length")
+        assert (len(reply["token_ids"]), reply["finish_reason"]) == (times * LONG["max_tokens"], "length")
         logprobs = [each["logprob"] for each in reply.get("logprobs.content", ())]
-        assert len(logprobs) == LONG["max_tokens"] * (kind == "logprobs") and all(
+        assert len(logprobs) == times * LONG["max_tokens"] * (kind == "logprobs") and all(
             each < 0 for each in logprobs
         )
         return
@@ -62,7 +71,7 @@ def check_valid(kind: str, reply: dict[str, Any]) -> None:
         assert [(reply[f"call {n} name"], reply[f"call {n} ids"]) for n in (0, 1)] == [("weather", 1)] * 2
         assert all(re.fullmatch(NOTE, json.loads(reply[f"call {n} arguments"])["note"]) for n in (0, 1))
     else:
-        assert [city in CITIES for city in json.loads(reply["content"])] == [True] * STOPS
+        assert [city in CITIES for city in json.loads(reply["content"])] == [True] * times * STOPS
     assert reply["finish_reason"] == ("tool_calls" if kind == "tools" else "stop")
     if kind == "reasoning":
         assert reply["reasoning"] and reply["token_ids"].index(END_OF_THOUGHT) <= BUDGET

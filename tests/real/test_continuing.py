@@ -23,7 +23,7 @@ from lanternfall_lab.studies.peers.processes import kill
 from tests.cluster.live import eventually, fetch
 from tests.engine.vllm.agents import added_up, events_in
 from tests.engine.vllm.rig import await_engines, wrapping
-from tests.real.cut_replies import FLAGS, KINDS, chat, check_valid, with_qwens_template
+from tests.real.cut_replies import FLAGS, KINDS, chat, check_valid, lengthened, with_qwens_template
 from tests.real.servers import CONNECTOR, CPU_ENGINE, LANTERNFALL, vllm_servers
 from tests.real.test_vllm_relay import assert_same, post, request
 
@@ -38,6 +38,7 @@ CHOICES = [{}, {"seed": 7} | CONTINUE, {}, {"temperature": 0} | CONTINUE, {}]
 class Stream:
     kind: str
     body: dict[str, Any]
+    times: int = 1  # As in `lengthened`.
     events: list[Any] = field(default_factory=list)
     times_s: list[float] = field(default_factory=list)
     has_ended: bool = False
@@ -101,7 +102,7 @@ def cut(cluster: Cluster, streams: list[Stream], number: int, fault: Callable[[]
             read.result()
     assert [stream.events[-1] for stream in streams if "error" in stream.events[-1]] == []
     for stream in streams:
-        check_valid(stream.kind, added_up(stream.events)[0])
+        check_valid(stream.kind, added_up(stream.events)[0], stream.times)
     return [stream for stream in streams if stream.look_up(cluster).get("continued")]
 
 
@@ -143,7 +144,9 @@ def test_in_bfloat16_a_hundred_streams_outlive_sigterm_and_a_hundred_more_their_
 def test_in_float32_greedy_and_seeded_replies_are_the_undisturbed_ones_in_a_mixed_fleet(start):
     def some_streams(number: int) -> list[Stream]:
         choices = {"seed": 7}, {"temperature": 0}
-        return [Stream(kind, chat(kind, number, **choice)) for kind in KINDS for choice in choices]
+        # Each kind must outlast the others' admission, and the examination of the pods that were frozen.
+        bodies = [(kind, chat(kind, number, **choice)) for kind in KINDS for choice in choices]
+        return [Stream(kind, body | lengthened(kind, 4), 4) for kind, body in bodies]
 
     with start(3, CONNECTOR, with_plugin=range(2)) as (cluster, pids):
         status = subprocess.check_output([*LANTERNFALL, "status", f"--state={cluster.state}"], text=True)

@@ -18,23 +18,26 @@ from tests.real.test_vllm_relay import post
 pytestmark = pytest.mark.timeout(900)
 
 CLIENTS, BLOCK_TOKENS = 8, 128
+RANKS = ["--data-parallel-size=2", "--data-parallel-address=127.0.0.1", "--api-server-count=2"]
 
 
+@pytest.mark.parametrize("flags", [["--reasoning-parser=deepseek_r1"], RANKS], ids=["one rank", "two ranks"])
 def test_prompts_that_are_prefilled_together_are_each_credited_with_their_own_hit(
-    tools, model, tmp_path, start_cluster
+    tools, model, tmp_path, start_cluster, flags
 ):
-    def hit_of(client: int) -> int | None:
+    def reply_to(client: int):
         prompt = prompt_of(client, 5 * BLOCK_TOKENS + 9)
         through(cluster, prompt[: client % 4 * BLOCK_TOKENS + 1], temperature=0)
         reply = through(cluster, prompt, 8, temperature=0)
-        assert reply.tokens == ask(url, "", prompt, 8, temperature=0).tokens
-        return reply.cached_tokens
+        return prompt, reply
 
-    with vllm_servers(tools, model, tmp_path / "log", ["--reasoning-parser=deepseek_r1"]) as (url,):
+    with vllm_servers(tools, model, tmp_path / "log", flags) as (url,):
         roomy = Objectives(tpot_ms=2000, ttft_base_ms=60_000)  # A second try would hit on the first.
         await_engines(cluster := start_cluster(replace(wrapping([url], CPU_ENGINE), objectives=roomy)))
         with ThreadPoolExecutor(CLIENTS) as threads:
-            hits = list(threads.map(hit_of, range(3 * CLIENTS)))
+            replies = list(threads.map(reply_to, range(3 * CLIENTS)))
+        assert all(reply.tokens == ask(url, "", prompt, 8, temperature=0).tokens for prompt, reply in replies)
+    hits = [reply.cached_tokens for _, reply in replies]
     assert hits == [client % 4 * BLOCK_TOKENS for client in range(3 * CLIENTS)]
 
 

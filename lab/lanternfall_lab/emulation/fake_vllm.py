@@ -309,7 +309,8 @@ class FakeVllm:
         if http.path == "/collective_rpc":
             return web.Response(status=405 if self.has_development_routes else 404)
         if http.path.rstrip("/") == "/metrics":
-            return web.Response(text=metrics_of(self) if self.started_s or not http.query else "")
+            own = "http_request_duration_highr_seconds_created 1e9"  # All that one of several servers finds.
+            return web.Response(text=metrics_of(self) if self.started_s or not http.query else own)
         adapter = {
             "id": "adapter",
             "root": self.adapter_source,

@@ -12,13 +12,12 @@ from lanternfall_lab.emulation.fake_vllm import BLOCK_TOKENS, GPU_CONFIG, FakeVl
 from tests.api.rig import completion
 from tests.engine.vllm.test_real_engine_paths import cached_tokens
 from tests.engine.vllm.test_real_engine_paths import rig as rig
-from tests.known_issues import failing
 
 
 async def hits_of_rounds(
-    seed: int, at_once: int, statuses: tuple[int, int] = (404, 404)
+    seed: int, at_once: int, statuses: tuple[int, int] = (404, 404), clients: int = 2
 ) -> list[tuple[int | None, int]]:
-    """Returns each hit that was learned, with the true one. The engine has two clients.
+    """Returns each hit that was learned, with the true one.
 
     Its Responses route has the first status while it is examined, and then the second.
     """
@@ -42,7 +41,9 @@ async def hits_of_rounds(
             await client.learn_hits(await client.stats())
         hits, engine.responses_status = [], statuses[1]
         for first in range(1, 40, at_once):
-            hits += await asyncio.gather(*[ask(rng.choice((one, other)), first + n) for n in range(at_once)])
+            hits += await asyncio.gather(
+                *[ask(rng.choice((one, other)[:clients]), first + n) for n in range(at_once)]
+            )
     await engine.runner.cleanup()
     return hits
 
@@ -56,9 +57,11 @@ async def test_none_is_credited_with_the_hit_of_another(seed):
     assert all(learned in (true, None) for learned, true in await hits_of_rounds(seed, at_once=3))
 
 
-@pytest.mark.parametrize("status", [200, failing(404)], ids=["it has that route", "it has only counters"])
-async def test_requests_that_are_prefilled_together_learn_theirs(status):
-    assert all(learned == true for learned, true in await hits_of_rounds(0, 20, (status, status)))
+@pytest.mark.parametrize(
+    ("status", "clients"), [(200, 2), (404, 1)], ids=["by that route", "by its counters"]
+)
+async def test_requests_that_are_prefilled_together_learn_theirs(status, clients):
+    assert all(learned == true for learned, true in await hits_of_rounds(0, 20, (status, status), clients))
 
 
 @pytest.mark.parametrize("status", [400, 500])
@@ -66,14 +69,16 @@ async def test_a_prompt_on_which_that_route_fails_is_still_prefilled(status):
     assert {learned for learned, _ in await hits_of_rounds(0, 20, (200, status))} == {None}
 
 
-@pytest.mark.parametrize("more", [{}, {"logprobs": 1}])
-async def test_streams_that_start_together_are_each_credited_with_their_own_hit(rig, more):
+@pytest.mark.parametrize("status", [200, 404], ids=["by that route", "by its counters"])
+@pytest.mark.parametrize("more", [{}, {"logprobs": 1}, {"logprobs": 1, "n": 2}])
+async def test_streams_that_start_together_are_each_credited_with_their_own_hit(rig, more, status):
     def asking(number, blocks):
         prompt = [1000 + number] * (blocks * BLOCK_TOKENS) + [7]
         return completion(2, prompt=prompt, stream_options={"include_usage": True}, **more)
 
     del rig.engines[1]
     rig.set_all(reports_hits=False, counts_hits=True, cache_config=GPU_CONFIG, prefill_s=0.05)
+    rig.set_all(responses_status=status)
     site = await rig.start()
     for number in range(4):
         await site.run(asking(number, number))

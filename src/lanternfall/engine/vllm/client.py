@@ -43,6 +43,7 @@ from lanternfall.engine.vllm.metrics import (
     HTTP_SECONDS,
     MARK_METHOD,
     SLOT_METRICS,
+    STARTED,
     WAVE_METHODS,
     Metrics,
 )
@@ -173,12 +174,13 @@ class VllmClient(EngineClient):
     async def some_metrics(self, *names: str) -> Metrics:
         """Scrapes at least those. The last slash leads to a handler that takes a tenth of the time.
 
-        With several API servers that handler finds no metric by name, so the whole page is read.
+        With several API servers that handler has only one server's HTTP metrics, and no start time, so the whole
+        page is read.
         """
-        for path in ("/metrics/?" + urlencode([("name[]", name) for name in names]), "/metrics"):
+        for path in ("/metrics/?" + urlencode([("name[]", name) for name in (*names, STARTED)]), "/metrics"):
             try:
                 page, process = await self.get_with_process(path)
-                if page:
+                if path == "/metrics" or STARTED.encode() in page or b"vllm:" in page:
                     return Metrics(page, self.rank, process)
             except EngineAway:
                 raise
@@ -537,21 +539,24 @@ class VllmClient(EngineClient):
         async def see_prefilled() -> None:
             # The engine takes requests in order, so by a later probe's token the prompt has had its step. The first
             # probe may overtake it on the way.
-            for _ in range(2 if self._guard else 0):
+            for _ in range(2 if self._guard or self._counted_hits.is_on else 0):
                 if not asked.done():
                     await self.probe(ask_for_handoff=False)
 
-        asked, probing = asyncio.create_task(ask()), asyncio.create_task(see_prefilled())
-        try:
-            # In a full engine a probe can wait for a slot until long after the reply has ended.
-            await asyncio.wait([asked, probing], return_when=asyncio.FIRST_COMPLETED)
-            if probing.done():
-                probing.result()
-            end_turn()
-            answer = checked_answer(data := await asked)
-        finally:
-            asked.cancel()
-            probing.cancel()
+        async with self._counted_hits.around(len(prompt) // TOKEN_BYTES, measures=False) as on_prefilled:
+            asked, probing = asyncio.create_task(ask()), asyncio.create_task(see_prefilled())
+            try:
+                # In a full engine a probe can wait for a slot until long after the reply has ended.
+                await asyncio.wait([asked, probing], return_when=asyncio.FIRST_COMPLETED)
+                if probing.done() and self._guard:
+                    probing.result()
+                end_turn()
+                await on_prefilled()
+                answer = checked_answer(data := await asked)
+            finally:
+                asked.cancel()
+                if not (probing.cancel() or probing.cancelled()):
+                    probing.exception()  # An engine that is draining fails the probe, and still ends the reply.
         if len(answer.choices) != 1 or not answer.choices[0].finish_reason:
             raise EngineError("a reply has no finish_reason")
         check_counted(answer, len(answer.choices[0].token_ids or ()))
@@ -613,9 +618,9 @@ class VllmClient(EngineClient):
                 options |= plugin.fields_for(
                     generation, grammar_first=reasoning.needs_plugin, has_door=has_door
                 )
-            counts_hit = self._counted_hits.is_on and not (warmed or replayed_tokens or index)
+            is_prefilling, measures = True, not (warmed or replayed_tokens or index)
             async with (
-                self._counted_hits.around(len(prompt) // TOKEN_BYTES * counts_hit) as counted_hit,
+                self._counted_hits.around(len(context) // TOKEN_BYTES, measures=measures) as counted_hit,
                 self._ask(generation, options) as (events, check_cache),
             ):
                 if reasoning.needs_plugin and not self.trial.continues:
@@ -631,9 +636,11 @@ class VllmClient(EngineClient):
                         is_prompt_checked = True
                     if last.lanternfall_hit is not None and not (warmed or replayed_tokens):
                         warmed = PrefillResult(None, last.lanternfall_hit)
-                    if counts_hit and any(choice.token_ids for choice in last.choices):
-                        counts_hit = False
-                        if not warmed and (hit := await counted_hit()) is not None:
+                    if is_prefilling and any(
+                        each.token_ids or reasoning.hides_steps for each in last.choices
+                    ):
+                        is_prefilling = False
+                        if (hit := await counted_hit()) is not None and not warmed:
                             warmed = PrefillResult(None, hit)
                     for choice in last.choices if ending is None else ():
                         tokens, delta = choice.token_ids or [], None
@@ -751,12 +758,12 @@ class VllmClient(EngineClient):
         self, prompt: bytes, salt: bytes, options: dict[str, Any], handoff: Handoff | None = None
     ) -> PrefillResult:
         options, prompt_tokens = _ONE_GREEDY_TOKEN | options, len(prompt) // TOKEN_BYTES
-        if self._has_hit_route and prompt_tokens > self.block_tokens and not handoff:
-            if result := await self._by_hit_route(prompt, salt, options):
-                return result
-            prompt_tokens = 0  # It may have left the prompt in the cache, so the hit stays unknown.
+        # If that route fails, it may have left the prompt in the cache, so the hit stays unknown.
+        has_route = self._has_hit_route and prompt_tokens > self.block_tokens and not handoff
+        if has_route and (result := await self._by_hit_route(prompt, salt, options)):
+            return result
         async with (
-            self._counted_hits.around(prompt_tokens) as counted_hit,
+            self._counted_hits.around(prompt_tokens, measures=not has_route) as counted_hit,
             self._complete(prompt, salt, options, None, handoff) as (response, check_cache),
         ):
             answer = checked_answer(await response.read())
@@ -774,7 +781,10 @@ class VllmClient(EngineClient):
     ) -> PrefillResult | None:
         """That route runs the engine's parsers, which may fail on a token that begins no reply."""
         try:
-            async with self._complete(prompt, salt, options, by_hit_route=True) as (response, check_cache):
+            async with (
+                self._counted_hits.around(len(prompt) // TOKEN_BYTES, measures=False),
+                self._complete(prompt, salt, options, by_hit_route=True) as (response, check_cache),
+            ):
                 result = hit_route.result_of(await response.read(), len(prompt) // TOKEN_BYTES)
                 check_cache()
         except EngineError as error:
