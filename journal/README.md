@@ -1098,6 +1098,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A timer outranked a withdrawal that was on its way](bugs/bug-a-timer-outranked-a-withdrawal.md)
 - [Verdicts waited for a trio that had left](bugs/bug-a-trio-that-had-left-was-awaited.md)
 - [The place that a model gave up for another's turn was rented for it again](bugs/bug-a-turn-was-rented-back-to-the-old-model.md)
+- [A conversation's turn went to the rank without its cache](bugs/bug-a-turn-went-to-the-rank-without-its-cache.md)
 - [In a full fleet, a bound request stayed without a pod](bugs/bug-a-useless-pod-held-the-last-place.md)
 - [A whole tool call in plain JSON was reported as cut](bugs/bug-a-whole-json-call-is-called-cut.md)
 - [A woken relay dropped its own tokens](bugs/bug-a-woken-relay-dropped-its-own-tokens.md)
@@ -1117,7 +1118,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A continued completion's offsets started again at 0](bugs/bug-continued-logprobs-restart-their-offsets.md)
 - [A continued reply repeated its thinking budget's closing words](bugs/bug-continued-reply-repeats-its-closing-words.md)
 - [`counted_through` ran ahead of the rows](bugs/bug-counted-through-ran-ahead-of-the-rows.md)
-- [With vLLM's default flags, no cache hit was credited](bugs/bug-default-flags-credit-no-cache-hit.md) (**partly fixed**)
+- [With vLLM's default flags, no cache hit was credited](bugs/bug-default-flags-credit-no-cache-hit.md)
 - [Deferred work waited beside an idle pod of another kind](bugs/bug-deferred-work-waited-beside-another-kind.md)
 - [`drain` and `roll` refused for a bound tenant that could not call the pod's model](bugs/bug-drain-refused-for-a-model-that-the-tenant-lacks.md)
 - [`drain` and `roll` took the last node of a geography](bugs/bug-drain-took-a-geographys-last-node.md)
