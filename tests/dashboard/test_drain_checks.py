@@ -2,8 +2,10 @@
 
 import asyncio
 from contextlib import aclosing, nullcontext
+from math import inf
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -15,6 +17,7 @@ from lanternfall.config.errors import InputError
 from lanternfall.config.models import Model
 from lanternfall.config.settings import SettingsStatus
 from lanternfall.config.tenants import Tenant
+from lanternfall.dashboard import drain
 from lanternfall.dashboard.drain import check_drain, drain_node, narrow_needs
 from lanternfall.dashboard.poller import Poller
 from lanternfall.protocol.node import starting_nodes
@@ -223,3 +226,27 @@ async def test_a_pods_streams_have_as_long_as_after_sigterm_unless_the_operator_
         pod = next(node for node in poller.manifest.nodes if node.role == "decode")
         assert (await drain_node(poller, pod, within_s, force=False)).outcome == "stopped"
     assert orders == [ordered_s]
+
+
+@pytest.mark.parametrize(("empty_after_s", "cut"), [(20, 0), (inf, 3)])
+async def test_a_simulated_pods_streams_are_cut_if_they_found_no_room_in_all_that_time(
+    monkeypatch, empty_after_s, cut
+):
+    async def call(url, name, body=None, reply_type=None):
+        if name == "drain":
+            return None
+        return 3 * (clock.now_s < empty_after_s)
+
+    async def read_manifest():
+        clock.now_s += 1
+        if clock.now_s == 30:
+            poller.manifest.nodes.remove(pod)
+
+    clock = SimpleNamespace(now_s=0, monotonic=lambda: clock.now_s)
+    monkeypatch.setattr(drain, "time", clock)
+    monkeypatch.setattr(drain, "_POLL_S", 0)
+    monkeypatch.setattr(drain, "_is_leaving", AsyncMock(return_value=False))
+    async with poller_of(2, set()) as poller:
+        poller.admin.call, poller.refresh_manifest = call, read_manifest
+        pod = next(node for node in poller.manifest.nodes if node.role == "decode")
+        assert await drain_node(poller, pod, 30, force=False) == ("stopped", cut)

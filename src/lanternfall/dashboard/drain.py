@@ -30,6 +30,7 @@ _START_S = 180.0
 _MAX_ASKED = 32
 _MAX_SCHEDULERS = 48
 Outcome = Literal["ended", "restarted", "stopped"]
+_MOVING_S, _LAST_S = 10.0, 3.0  # Enough for a stream to move; the end of a drain.
 _SILENT_POD_S = 30.0  # The streams of a pod that does not answer have failed over already.
 
 
@@ -207,6 +208,24 @@ class Drained(NamedTuple):
     streams_cut: int
 
 
+class StreamsLeft:
+    """Counts the streams of a draining pod that may not survive its end.
+
+    A simulated stream fails over exactly if another pod has room. One that is left at the end has found none.
+    """
+
+    def __init__(self, poller: Poller, node: NodeEntry, within_s: float, force: bool) -> None:
+        self._admin, self._node = poller.admin, node
+        is_exact = not (force or poller.manifest.fleet.has_real_engines)
+        self._from_s = time.monotonic() + max(within_s - _LAST_S, _MOVING_S) * is_exact
+
+    async def count(self) -> int | None:
+        if self._node.role in POD_ROLES and time.monotonic() >= self._from_s:
+            with suppress(Unreachable):
+                return int(await self._admin.call(self._node.url, "streams", None, int))
+        return None
+
+
 async def drain_node(poller: Poller, node: NodeEntry, within_s: float | None, force: bool) -> Drained:
     """Takes one node out of a running cluster, and waits until that is really done.
 
@@ -221,17 +240,8 @@ async def drain_node(poller: Poller, node: NodeEntry, within_s: float | None, fo
         within_s = _SILENT_POD_S
         with suppress(Unreachable):
             within_s = await poller.admin.call(node.url, "drain_s", None, float) if is_pod else within_s
-    # A simulated pod's streams fail over exactly, if `check_drain` has found another pod.
-    may_lose_streams = is_pod and (force or poller.manifest.fleet.has_real_engines)
-    streams_cut = 0
-
-    async def count_streams() -> None:
-        nonlocal streams_cut
-        if may_lose_streams:
-            with suppress(Unreachable):
-                streams_cut = int(await poller.admin.call(node.url, "streams", None, int))
-
-    await count_streams()  # It may be gone before it can be asked again.
+    left = StreamsLeft(poller, node, within_s, force)
+    streams_cut = await left.count() or 0  # It may be gone before it can be asked again.
     give_up_s = time.monotonic() + _RESTART_S + within_s
     while True:
         try:
@@ -247,7 +257,8 @@ async def drain_node(poller: Poller, node: NodeEntry, within_s: float | None, fo
         if time.monotonic() > give_up_s:
             must_return = poller.manifest.is_supervised and not is_pod
             raise NotDone(f"{node.name} {'has not come back' if must_return else 'is still listed'}")
-        await count_streams()
+        if (streams := await left.count()) is not None:
+            streams_cut = streams
         await asyncio.sleep(_POLL_S)
     return Drained(outcome, streams_cut)
 

@@ -16,7 +16,7 @@ from lanternfall.cluster.local.supervisor import Fault
 from lanternfall.cluster.manifest import NodeEntry
 from lanternfall.cluster.store.peers import OWN_DISK, ask_status
 from lanternfall.config.errors import InputError, NotDone
-from lanternfall.dashboard.drain import check_drain, drain_node, narrow_needs, progress_of
+from lanternfall.dashboard.drain import StreamsLeft, check_drain, drain_node, narrow_needs, progress_of
 from lanternfall.dashboard.poller import Poller, tries
 from lanternfall.protocol.node import POD_ROLES
 
@@ -149,17 +149,11 @@ async def _reload(poller: Poller, url: str) -> str:
 
 async def _restart(poller: Poller, node: NodeEntry, force: bool) -> int:
     """Returns how many streams that cut."""
-
     streams_left = 0
-    # As in `drain_node`: a simulated pod's streams fail over exactly, if there is another pod.
-    may_lose_streams = node.role in POD_ROLES and (force or poller.manifest.fleet.has_real_engines)
 
     async def is_back() -> bool:
         nonlocal streams_left
-        streams = None
-        if may_lose_streams:
-            with suppress(Unreachable):
-                streams = await poller.admin.call(node.url, "streams", None, int)
+        streams = await left.count()
         if not (progress := await progress_of(poller, node)):
             return True  # The controller has ended this pod meanwhile.
         if progress.pid == node.pid and streams is not None:
@@ -179,7 +173,7 @@ async def _restart(poller: Poller, node: NodeEntry, force: bool) -> int:
         await _await_heir(poller, node, force)
         with suppress(Unreachable):
             drain_s = await poller.admin.call(node.url, "drain_s", None, float)
-    supervisor = poller.manifest.supervisors[node.machine]
+    supervisor, left = poller.manifest.supervisors[node.machine], StreamsLeft(poller, node, drain_s, force)
     try:
         await poller.admin.call(supervisor, "fault", Fault("drain", [node.name], 0))
     except Unreachable:
