@@ -749,3 +749,36 @@ Models that wrote none of the changes read most of the changed tests. What they 
 - The cap of eight kept attempts went with its two tests, so a tenant with no limits is bounded only by its fair share.
 - The test of a long word's memory runs in a process of its own, after it failed once in a shared one. The cause is inferred. The real test of default flags has roomy objectives.
 - The test that most bound requests are served was moved out of the faults, after one seed fell from 14 of 20 to 5 by an unrelated change. A second reader found that less strict, and it is back. Its figures still swing with any change.
+
+## Loosened tests, taken up again
+
+A model that had loosened none of them went through the list above, and the earlier ones that were still open. Nobody else has read these changes.
+
+| Test or checker | Now |
+|---|---|
+| The settler's pauses, which had shrunk to a formula | **Restored** in `test_settling_pace.py`, on a running settler in virtual time |
+| `test_departures.py` killed a scheduler that it used to stop | **Restored** in `test_unstarted_recorders.py`. Only the old last step is left out, which demanded that verdicts wait |
+| Large fleets had 110 s to mend their lists after schedulers died | **Restored** to 10 s. They take 3 |
+| They had 150 s after random faults | The old 60 s holds again for all but pods' lists. Those took up to 103 s, since a pod that moves rereads its list within 90 s by design, and they have 120 |
+| No planted bug showed a late resume | **Restored** in `test_late_resumes.py` |
+| A new fleet's resume may time out | It is an expected failure in `test_open_losses.py` |
+| The audit passed a record whose totals it had not read | It fails |
+| Hopeless deadlines had left the bound on free work | They have a passing test of their own. The further 164,000 tokens are the eight repeats that the manual allows |
+| A repeated image's routing, and two stopped nodes of a trio | Both had been restored already |
+| The test of a page that is read again waits 30 s, for ten rounds | Left. The settler has no rounds any more, and it asserts the same total |
+| Lending is bounded on a mean of five, and early frames need not halve late streams | Left. The single runs were chance, as their rows above show |
+| Completions that are `unknown`, and a resume's `null` hit | Left. They follow [a limit](what-no-fix-can-remove.md), and each still allows one answer |
+| A lone recorder's 0.8 s, and an engine's 180 s | Left. They are the measured costs of fixes |
+
+**Which excuses are needed.** 180 random seeds of the campaign through the API, with 2,880 clients, were judged again with each excuse narrowed or switched off. None failed with the excuses as they are.
+
+| Excuse | Clients that needed it |
+|---|--:|
+| A connection's end was lost with its scheduler | 108 |
+| A mismatch after a lost attempt | 44 |
+| Two bad disks of a trio | 32 |
+| A struck scheduler fell silent | 9 |
+| A rival reply | 1 |
+| A late or overtaken resume, a mismatch with no lost attempt, `engine_error`, and any recovery over 2 s | 0 |
+
+So few seeds cannot show that a rare excuse is needless. Only those were narrowed whose bugs are known to be fixed.

@@ -101,7 +101,7 @@ def test_no_pod_is_forgotten_in_its_region_or_by_a_controller_when_its_scheduler
     fleet.has_store = True
     for name in lost:
         fleet.start(name, "scheduler", "a")
-    fleet.run(10 if size == "fleet" else 110)
+    fleet.run(10)
     assert are_all_in_their_cells(fleet) and not fleet.misinformed()
 
 
@@ -160,7 +160,10 @@ def test_every_list_comes_right_after_restarts_pauses_cuts_and_a_bad_network(see
     for name, role, region in nodes:
         if role == "scheduler" and name not in fleet.hosts:
             fleet.start(name, role, region)
-    fleet.run(150 if is_large else 60)
+    fleet.run(60)
+    if is_large:  # A pod that has moved reads its whole list within 90 s. Nothing else may take longer.
+        assert all("-pod-" in name for name in fleet.misinformed()) and are_all_in_their_cells(fleet)
+        fleet.run(60)
     assert not fleet.misinformed() and are_all_in_their_cells(fleet)
 
 
