@@ -105,18 +105,15 @@ def test_a_followers_stream_pauses_about_as_long_as_if_it_heard_the_pods_itself(
     assert max(with_relay) < max(without) + longer_s
 
 
-ONE_MORE_STATUS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The follower believes one more relayed status."
-)
-
-
-@pytest.mark.parametrize("longer_s", [0.22, pytest.param(0.02, marks=ONE_MORE_STATUS)])
-def test_a_relay_adds_little_to_the_pause_when_a_pod_is_cut_off_from_the_follower_alone(longer_s):
+def test_a_relay_does_not_lengthen_the_longest_pause_when_a_pod_is_cut_off_from_the_follower_alone():
     def cut(rig, pod):
         rig.faults.cut(pod, FOLLOWER, inf)
 
-    for seed in range(12):
-        assert pause_after(cut, seed, relays=True) < pause_after(cut, seed, relays=False) + longer_s
+    with_relay, without = (
+        [pause_after(cut, seed, relays=each) for seed in range(12)] for each in (True, False)
+    )
+    assert max(with_relay) < max(without) + 0.02
+    assert all(one < other + 0.17 for one, other in zip(with_relay, without, strict=True))
 
 
 def test_a_follower_that_only_the_watcher_reaches_gives_up_every_pod():

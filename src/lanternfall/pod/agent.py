@@ -196,6 +196,7 @@ class StatusReporter:
         return Load(
             pod=me.name,
             incarnation=me.incarnation,
+            late_percent=int(100 * pod.jitter.late_share),
             decodes=pod.decodes,
             open=pod.open and not pod.engine.fault,
             prefill_lanes=prefill_lanes,

@@ -67,6 +67,7 @@ class Load(Struct, frozen=True, array_like=True, gc=False):
     is_starved: bool = False  # Its agent has no CPU time to spare, and declines new requests.
     is_resting: bool = False  # It has no work, and reports less often.
     gone_in_s: Amount = 0  # The whole seconds that are left of its preemption notice, if it has one.
+    late_percent: Amount = 0  # Of its agent's recent timers.
 
     @property
     def status_gap_s(self) -> float:

@@ -36,6 +36,7 @@ _MAX_SUSPECT_SHARE, _MAX_EJECTED_SHARE = 1 / 3, 1 / 5  # Of the region's pods, b
 _STUTTER_WINDOW_S, _MAX_LATE_IN_WINDOW_S = 1.5, 0.45
 _USUAL_STALLS = 3  # A window may hold this many of those as well.
 _TIMELY_STATUSES = 25  # After so many in a row, a pod's past stalls no longer excuse its neighbours'.
+_OFTEN_LATE_PERCENT, _SELDOM_LATE_PERCENT = 20, 4  # Of a pod's timers. The first takes eight, close together.
 _MAX_COUNTED_LATE_S = 0.4  # So that one stall alone is never a stutter.
 
 _MIN_STALL_S, _MAX_STALL_S = 0.3, 10.0
@@ -62,10 +63,12 @@ class HealthRecord:
     heard_s: float
     stood_still_s: float  # This scheduler's total when it last heard from the pod.
     late: list[tuple[float, float]] = field(default_factory=list)  # When each late status came, and how late.
+    late_percent: int = 0  # As it last reported.
     # The attempts that are being timed, each with its position at the last status, once there has been one.
     sampled: dict[int, int | None] = field(default_factory=dict)
     sampled_s: float = float("-inf")
     has_frame: bool = False  # Since its last status.
+    frame_s: float = float("-inf")
     behind_s: float = 0.0
     gap_s: float = MAX_STATUS_GAP_S  # Its next status is due this long after its last.
     fault: str = ""  # Why it is ejected, while it is.
@@ -138,6 +141,9 @@ class PodHealth:
         self._records: dict[str, HealthRecord] = {}
         self._awaited: OrderedDict[str, HealthRecord] = OrderedDict()  # The longest unheard first.
         self._resting: dict[str, HealthRecord] = {}  # Those are not awaited.
+        self._unproven: dict[
+            str, float
+        ] = {}  # Pods whose relayed statuses were believed for a frame of then.
         self._questioned: set[str] = set()  # The resting pods that owe an answer.
         self._worst_late: dict[str, tuple[float, float]] = {}  # By node: how late it has been, and when.
         self._suspected_s: list[float] = []
@@ -171,6 +177,9 @@ class PodHealth:
         record.note_lateness(late_s, now_s)
         if late_s > _JITTER_S:
             self._note_late(name, record, late_s, now_s)
+        record.late_percent = load.late_percent
+        if load.late_percent >= _OFTEN_LATE_PERCENT and not (record.fault or load.is_starved):
+            self._eject_if_alone(name, record, now_s)
         if record.sampled:
             self._judge_speed(load, record, late_s + MAX_STATUS_GAP_S, now_s)
         if record.fault and now_s > record.ejected_until_s and not self._is_late(record, now_s):
@@ -186,7 +195,7 @@ class PodHealth:
         record, count = self._records.get(sender), len(rows) // ROW_BYTES
         if not (record and count):
             return
-        record.has_frame = True
+        record.has_frame, record.frame_s = True, self._io.now_s()
         if len(record.sampled) < min(count, _SAMPLED_STREAMS):
             for row in (0, count // 2, count - 1):
                 record.sampled.setdefault(attempt_of(rows, row), None)
@@ -207,6 +216,7 @@ class PodHealth:
         if (record := self._records.get(pod.name)) is None or not pod.up:
             return False
         if record.has_frame:
+            self._unproven[pod.name] = record.frame_s
             return True
         return not (has_doubts or pod.is_deaf or (record.sampled and any(map(self._running, record.sampled))))
 
@@ -261,6 +271,8 @@ class PodHealth:
                 self._note_worst(self._io.me.name, late_s, now_s)
             else:
                 wait_s = self._suspect_the_silent(now_s)
+                if self._unproven:
+                    wait_s = min(wait_s, self._suspect_the_unproven(now_s))
         finally:
             self._tick_due_s = now_s + min(max(wait_s, 0.005), _TICK_S)
             self._io.call_at(self._tick_due_s, self._tick)
@@ -288,6 +300,27 @@ class PodHealth:
         for name, pod in silent:
             self._awaited.pop(name, None)
             if pod:
+                self._suspect(pod, now_s)
+        return wait_s
+
+    def _suspect_the_unproven(self, now_s: float) -> float:
+        """The path may have been cut just after that frame, so the silence is timed from there."""
+        wait_s, grace_s = _TICK_S, max(self._grace_s(now_s), _MIN_GRACE_S)
+        unproven, self._unproven = self._unproven, {}
+        for name, frame_s in unproven.items():
+            pod, record = self._fleet_state.pods.get(name), self._records.get(name)
+            if not (pod and record and record.frame_s == frame_s and any(map(self._running, record.sampled))):
+                continue
+            if pod.heard_s > pod.asked_s >= frame_s:
+                continue
+            due_s = frame_s + MAX_STATUS_GAP_S + grace_s - _ASK_AHEAD_S
+            if pod.asked_s < frame_s and due_s <= now_s:
+                self.ask_directly(pod)
+            if pod.asked_s >= frame_s:
+                due_s = max(due_s, pod.asked_s) + _ASK_AHEAD_S
+            if now_s < due_s:
+                self._unproven[name], wait_s = frame_s, min(wait_s, due_s - now_s)
+            else:
                 self._suspect(pod, now_s)
         return wait_s
 
@@ -327,6 +360,12 @@ class PodHealth:
             steady_pods = sum([each.woke_s < now_s - _MAX_STALL_S for each in self._reporting()])
             if 2 * steady_pods >= len(self._records):
                 self._eject(name, record, "it stands still for longer than it runs", now_s)
+
+    def _eject_if_alone(self, name: str, record: HealthRecord, now_s: float) -> None:
+        """Short stalls make few statuses late, but many of its own timers. Resting pods have few timers."""
+        steady = sum([each.late_percent < _SELDOM_LATE_PERCENT for each in self._awaited.values()])
+        if steady >= max(0.75 * (len(self._awaited) - 1), 2):
+            self._eject(name, record, "it keeps standing still for a moment", now_s)
 
     def _usual_stall_s(self, now_s: float) -> float:
         """The median pod's worst recent lateness. Where all hosts stall, some pod is always having bad luck."""
