@@ -45,7 +45,6 @@ def test_throttled_requests_grow_a_full_decode_pool_while_prefill_servers_idle(m
     assert scheduler.counters.refused < 20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a retry may go to a server on standby.")
 def test_throttled_requests_are_not_refused_while_a_quarter_of_the_prefill_servers_idle():
     rig = Rig(decode=12, **SERVER)
     (scheduler,) = rig.schedulers()
@@ -70,7 +69,6 @@ def test_a_hiccup_that_all_pods_had_does_not_long_excuse_one_that_stutters():
     assert ejected(rig) == {"r0-pod-0"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Short stalls make few of its reports late.")
 def test_streams_leave_a_decode_server_that_stalls_half_of_the_time():
     rig = Rig(decode=12, **SERVER)
     clients = []

@@ -9,6 +9,7 @@ from operator import itemgetter
 
 from msgspec import Struct
 
+from lanternfall.protocol.control import STATUS_INTERVAL_S
 from lanternfall.protocol.links import MAX_BACKLOG_S, URGENT_S
 from lanternfall.protocol.placement import Transport
 from lanternfall.protocol.request import Request
@@ -180,6 +181,7 @@ _BLOCKED_SHARE = 0.5  # Of a server's wait for a prefix. Other work arrives to f
 # At best, for a prefill that goes first on a pod whose streams give way. Its reports do not show that beforehand.
 _PRESSED_STRETCH = 1.25
 _BEST_EFFORT_WAIT_S = 0.2  # A wait this long may have passed since the pod reported it.
+_MANY_IDLE = 0.2  # Of the prefill servers.
 # A pod's fixed quota on a link cannot carry a longer prompt.
 _MAX_FORWARDED_TOKENS = 100_000 // TOKEN_BYTES
 
@@ -269,7 +271,7 @@ class Pricing:
         if routing.is_hopeful:
             soonest_s = min(soonest_s, ready_s + work_s * pod.load.slowdown * _PRESSED_STRETCH)
         if soonest_s > routing.budget_s or (
-            routing.urgency is Urgency.BEST_EFFORT and pod.wait_s > _BEST_EFFORT_WAIT_S
+            routing.urgency is Urgency.BEST_EFFORT and pod.wait_s > _best_effort_wait_s(pod)
         ):
             return None
         usd += fetch.usd + work_s * pod.load.slowdown * pod.prefill_usd_per_s
@@ -414,3 +416,9 @@ def _can_transfer(routing: RoutingRequest, sender: PodState, receiver: PodState)
         is_in_reach = one.crosses_links and other.crosses_links and not is_unlike
     is_cut = bool(sender.cuts) and sender.is_cut_from(receiver, routing.now_s)
     return is_in_reach and not is_cut and sender.kv_kind == receiver.kv_kind
+
+
+def _best_effort_wait_s(pod: PodState) -> float:
+    """A server that is sent its next prefill only once it reports being nearly free stands idle in between."""
+    has_idle_servers = pod.is_server and pod.region.prefill_idle > _MANY_IDLE
+    return _BEST_EFFORT_WAIT_S + STATUS_INTERVAL_S * has_idle_servers
