@@ -37,6 +37,7 @@ Policies with a planted bug show that each check can fail: `dropped-layer-unveri
 | 380,000,000, with `--api` | One pod has most of each prompt, and prefill is slow, so a request's attempts have different cache hits |
 | 300,000,000, the default | The same. Four seeds in five also have geos, with bound tenants and requests |
 | 700,000,000 | The same, with pools, prices that move, and `dpp` in five seeds of seven. No KV cache may pass between unlike pods, and no reserved pod may be retired. With `--api`, engines that hand off are in two reserved pools |
+| 800,000,000 | The same. With `--api`, streams with several prompts are resumed too |
 | 5,000,000 | Regions of several cells, and faults that strike whole cells |
 | 9,000,000 | Long conversations |
 | 11,000,000 | More models than pods, so that rare ones take turns |

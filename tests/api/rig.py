@@ -451,5 +451,16 @@ def _bearer(key: str) -> dict[str, str]:
 
 
 def set_clients_clock(monkeypatch, now_s):
-    for module in ("call", "driver", "sdk_call", "silence", "state", "transports", "turns"):
+    for module in [
+        "call",
+        "driver",
+        "endpoints",
+        "geos",
+        "probes",
+        "sdk_call",
+        "silence",
+        "state",
+        "transports",
+        "turns",
+    ]:
         monkeypatch.setattr(f"lanternfall.client.{module}.monotonic", now_s)

@@ -101,7 +101,7 @@ async def test_each_prompt_counts_against_its_tenants_limits(site):
 
 @either_way
 @pytest.mark.real_time
-async def test_it_is_not_resumable_and_the_shipped_client_does_not_ask_for_that(site, streams):
+async def test_it_refuses_the_header_for_one_prompt_which_the_shipped_client_does_not_send(site, streams):
     assert (await site.open(completion(prompt=PROMPTS))).response.json()["error"]["param"] == "X-Resumable"
     chunks = await call_async([site.url], ASK | {"prompt": PROMPTS, "stream": streams, "echo": True})
     texts = [choice["text"] for _, choice in sorted(added_up([each.model_dump() for each in chunks]).items())]

@@ -1,6 +1,7 @@
 """A tenant's `geos` and a request's `inference_geo`, at the API, and through the shipped client and the front."""
 
 import asyncio
+import time
 from itertools import permutations
 
 import httpx2
@@ -15,7 +16,7 @@ from lanternfall.config.fleet import Link
 from lanternfall.config.models import Model
 from lanternfall.protocol.residency import Residency
 from lanternfall_lab.fuzz.api.world import World, engine_url, fleet_of_engines
-from tests.api.rig import FAR, TENANTS, Site, completion, eventually, expected, tenant
+from tests.api.rig import FAR, TENANTS, Site, completion, eventually, expected, set_clients_clock, tenant
 from tests.api.test_front import BODIES, PATIENT, start_front
 
 __all__ = ["start_front"]
@@ -270,3 +271,28 @@ def test_a_text_that_comes_with_no_valid_key_is_rendered_inside_its_schedulers_g
     ]
     links = [Link(source=a, target=b, reserved_gbps=10, rtt_ms=50) for a, b in permutations(["eu", "us"])]
     World(0, replace(fleet, regions=tuple(regions), links=tuple(links))).run(story)
+
+
+@pytest.mark.virtual_time
+@pytest.mark.parametrize(("key", "status"), [("ada", 200), ("eve", 503)])
+async def test_a_look_up_does_not_wait_for_a_frozen_geo_and_its_key_stays_inside(
+    rig, monkeypatch, key, status
+):
+    class Freezing(httpx2.AsyncBaseTransport):
+        async def handle_async_request(self, request):
+            is_inside = str(request.url).startswith(sites[0].url)
+            if is_inside and is_frozen:
+                await asyncio.sleep(1.5)  # As long as a silence is borne while others answer.
+                raise httpx2.ReadTimeout("frozen")
+            keys_outside.append(not is_inside and "authorization" in request.headers)
+            return await rig.http._transport.handle_async_request(request)
+
+    set_clients_clock(monkeypatch, time.monotonic)
+    sites, is_frozen, keys_outside = await start(rig, FAR, "us-east"), False, []
+    transport = AsyncResumingTransport([site.url for site in sites], inner=Freezing())
+    async with httpx2.AsyncClient(transport=transport, timeout=10) as http:
+        caller = Site(None, None, sites[0].url, http)
+        heard = await caller.run(completion(), key, x_resumable="0")
+        is_frozen = True
+        assert (await caller.look_up(heard.id, key)).status_code == status
+    assert any(keys_outside) == (key == "ada")

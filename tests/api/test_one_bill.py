@@ -39,6 +39,11 @@ def lose_answers(proxy, count):
     return lost
 
 
+def without_event_ids(head, body):
+    """A stream with several prompts is then answered as by release 0.4.0."""
+    return re.sub(rb"(?i)x-resumable-prompts: .*\n", b"", head) + body
+
+
 async def waivers_of(rig, site, request_ids):
     return Counter([bool((await rig.final(site, each)).get("waived")) for each in request_ids])
 
@@ -113,7 +118,7 @@ async def test_a_stream_that_cannot_be_resumed_outlasts_a_silence(proxy, caller,
         await proxy.pass_on(b"", far, near)
 
     monkeypatch.setattr(Endpoints, "is_outdone", lambda *_: True)
-    proxy.answer = pause
+    proxy.answer, proxy.on_request = pause, without_event_ids
     chunks = await caller([proxy.url], BATCH | {"stream": True}, HASTY)
     assert text_of([chunk for chunk in chunks if chunk.choices[0].index]) == REPLY
 
@@ -165,14 +170,21 @@ async def test_a_stream_with_several_prompts_that_breaks_before_its_first_event_
     assert [text_of([each for each in chunks if each.choices[0].index == n]) for n in (0, 1)] == [REPLY] * 2
 
 
-async def test_one_that_breaks_later_ends_with_an_error_and_adds_no_bill(proxy, caller):
+async def test_one_that_breaks_later_is_resumed_and_adds_no_bill(proxy, caller):
+    proxy.cut_first_answer(b'"finish_reason":"length"')
+    chunks = await caller([proxy.url], BATCH | {"stream": True})
+    assert [text_of([each for each in chunks if each.choices[0].index == n]) for n in (0, 1)] == [REPLY] * 2
+    assert (len({each.choices[0].request_id for each in chunks}), proxy.posts) == (2, 2)
+
+
+async def test_if_it_has_no_event_ids_it_ends_with_an_error_and_adds_no_bill(proxy, caller):
+    proxy.on_request = without_event_ids
     proxy.cut_first_answer(b'"finish_reason":"length"')
     with pytest.raises(openai.APIError) as raised:
         await caller([proxy.url], BATCH | {"stream": True})
     assert (raised.value.code, proxy.posts) == ("resume_refused", 1) and "proxy" not in raised.value.message
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Such a call has no event ids")
 async def test_the_front_carries_a_stream_with_several_prompts_through_a_broken_connection(site, start_front):
     cutter = Cutter()
     front, cutter.left_bytes = await start_front(await cutter.start(site.url)), 2500

@@ -116,14 +116,9 @@ def test_an_upload_that_is_still_arriving_is_made_once_and_outlasts_the_sdks_tim
 
 
 DIRECT = b"HTTP/1.1 200 OK\r\nX-Early-Heartbeats: 1\r\nContent-Length: 0\r\n\r\n"
-WHOSE_ANSWER = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Behind a proxy, another scheduler may have answered the probe"
-)
 
 
-@pytest.mark.parametrize(
-    "health", [DIRECT, pytest.param(EMPTY % 200, marks=WHOSE_ANSWER)], ids=["direct", "proxy"]
-)
+@pytest.mark.parametrize("health", [DIRECT, EMPTY % 200], ids=["direct", "proxy"])
 def test_it_is_made_once_where_the_kernel_does_not_say_what_has_arrived(serve, monkeypatch, health):
     monkeypatch.setattr(Wire, "sending", lambda self: None)
     url = serve(reading(uploads := [], 40_000), health)
@@ -150,6 +145,29 @@ def test_so_it_is_with_the_default_timeouts_and_no_time_for_a_second(monkeypatch
     for wait_s in sdk_call.wire_to(*endpoints.all, answer_probe).timeouts(limit_s):
         now_s += max(wait_s, 1e-6)
     assert 2.4 < now_s < 2.5
+
+
+@pytest.mark.parametrize(
+    ("last_took_s", "deadline_ms", "waits_s"),
+    [(None, 60_000, 6.4), (None, 4000, 2), (4, 60_000, 8), (0.01, 60_000, 0.6)],
+)
+def test_behind_a_proxy_an_upload_is_given_twice_as_long_as_the_last_one_took(
+    monkeypatch, last_took_s, deadline_ms, waits_s
+):
+    def answer_probe(endpoint):
+        endpoint.probed_s, endpoint.sends_early_heartbeats = now_s, False
+
+    now_s, endpoints = 0.0, Endpoints.of(["http://a"], Random(0))
+    set_clients_clock(monkeypatch, lambda: now_s)
+    shared = ClientState(endpoints, ClientTimeouts())
+    if last_took_s:
+        earlier, now_s = SdkCall(post("http://a"), shared), last_took_s
+        earlier.takes(httpx2.Response(200))
+    sdk_call, began_s = SdkCall(post("http://a", deadline_ms=deadline_ms), shared), now_s
+    limit_s = sdk_call.next_request(*endpoints.all).extensions["timeout"]["read"]
+    for wait_s in sdk_call.wire_to(*endpoints.all, answer_probe).timeouts(limit_s):
+        now_s += max(wait_s, 1e-6)
+    assert now_s - began_s == pytest.approx(waits_s, abs=0.45)
 
 
 @pytest.mark.usefixtures("steady_clock")

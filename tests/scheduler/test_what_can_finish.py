@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from lanternfall.config.fleet import Fleet
 from lanternfall.scheduler.admission.fair_share import QuotaStatus
 from lanternfall_lab.emulation.events import Slow
+from tests.known_issues import known_issue
 from tests.scheduler.rig import Rig, memory_of, pod_of, text
 
 SERVER = {"engine": "server", "lanes": 1}
@@ -219,3 +220,18 @@ def test_a_reply_that_is_known_to_need_over_twice_its_deadline_is_not_accepted(t
     client = rig.ask(100, tokens, deadline_s=5, **more)
     rig.finish()
     assert (client.outcome, bool(client.tokens)) == (outcome, outcome != "deadline_too_short")
+
+
+def test_a_simulated_reply_is_judged_by_where_it_will_stop():
+    rig = Rig(decode=1)
+    client = rig.ask(100, 5000, deadline_s=30, sim_output_tokens=10)
+    rig.finish()
+    assert client.outcome == "stop"
+
+
+@known_issue
+def test_a_reply_that_is_known_to_need_less_than_twice_its_deadline_is_accepted_only_if_it_can_finish():
+    rig = Rig(decode=1)
+    client = rig.ask(100, 400, deadline_s=5)
+    rig.finish()
+    assert client.outcome == "length" or not client.accepted

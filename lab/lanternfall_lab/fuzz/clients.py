@@ -137,7 +137,7 @@ class StrictClients:
         ask, fleet = client.ask, self._fleet
         kinds = {pool.profile for region in fleet.regions for pool in region.pool_named.values()}
         profiles = [(fleet.for_model(ask.model) if ask.model else fleet).profiles[kind] for kind in kinds]
-        needed_s = ask.max_tokens * min(profile.step_s(1, len(ask.prompt)) for profile in profiles)
+        needed_s = len(ask.reply) * min(profile.step_s(1, len(ask.prompt)) for profile in profiles)
         return ask.ignore_eos and not client.accepted and needed_s > 2 * left_s
 
     def had_time(self, client: StrictClient) -> bool:

@@ -30,7 +30,7 @@ from lanternfall.client.endpoints import (
     is_running,
     is_worth_moving,
     last_try_s,
-    with_delivered_text,
+    with_field,
 )
 from lanternfall.client.turns import Turn, end_turn, take_turn, turn_wait_s
 from lanternfall.config.fleet import Fleet
@@ -210,7 +210,7 @@ class Clients:
                 head += b"X-Delivered-Text: %s\r\n" % delivered.encode()
             elif text and not client.is_text_refused:
                 client.has_text_in_body = True
-                body = with_delivered_text(body, text)
+                body = with_field(body, b"delivered_text", text)
         head += b"X-Deadline-Ms: %d\r\nContent-Length: %d\r\n\r\n" % (left_s * 1000, len(body))
         self._asking[connection] = client, endpoint
         connection.backoff_s = self._backoff_s(client)

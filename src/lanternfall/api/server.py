@@ -539,7 +539,8 @@ class ApiServer:
     ) -> list[ParsedRequest]:
         work, requests = partial(self._task_pool.work, connection), list[ParsedRequest]()
         parts = await work(len(http.body), partial(split_batch, http, account.tenant.max_streams))
-        account.count_more_requests(len(parts) - 1)
+        if b"last-event-id" not in http.headers:
+            account.count_more_requests(len(parts) - 1)
         size_bytes = sum([len(part.body) for part in parts])
         for part in parts:
             model = requests[0].model if requests else None  # An alias means one model for the whole call.
@@ -558,7 +559,8 @@ class ApiServer:
             self._begin(connection, http, requests[0])
         else:
             self._check_key_again(requests[0].account, http, *requests)
-            self.streams.limits.check_tokens(connection, *requests)
+            if not requests[0].resume_token:
+                self.streams.limits.check_tokens(connection, *requests)
             Batch(connection, requests).start(self.streams.begin)
 
     def _list_models(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:

@@ -28,10 +28,10 @@ from lanternfall.client.endpoints import (
     delivered_text_header,
     is_worth_moving,
     last_try_s,
-    with_delivered_text,
+    with_field,
     with_patience_s,
 )
-from lanternfall.client.events import DRAINING_CODE, EventSieve, has_events, hint_in
+from lanternfall.client.events import DRAINING_CODE, EventSieve, has_events, hint_in, is_last
 from lanternfall.client.geos import MISDIRECTED, callers_in
 from lanternfall.client.probes import note_answer
 from lanternfall.client.requests import Ask, Headers, asks_to_resume, seconds_in
@@ -47,6 +47,8 @@ _LONG_TRY_S, _MAX_FRESH_STARTS = 2.0, 4
 _DEFERRED_WAIT_S, _MAX_HELD_BACK_S = 60.0, 3600.0
 _PROXIED_WAIT_S = 9.6  # Behind a proxy, an upload and a wait at admission are both silent.
 _MIN_TRY_S = 0.15  # With less than this left of the caller's timeout, another try would only be hung up on.
+_TOO_SHORT = b'"deadline_too_short"'
+_SHUT_IN_S = 3.0
 _OF_THE_BODY = (b"content-", b"transfer-encoding", b"expect", b"connection", b"x-delivered-text")
 STOCK_TIMEOUTS_S = {"connect": 5.0}  # The stock SDKs wait this long for a look-up and a connection.
 
@@ -64,7 +66,7 @@ class Call:
         self._client, self._endpoints, self._timeouts = client, client.endpoints, client.timeouts
         self._callers = callers_in(ask.headers)
         self._searched = self._geos_to_call  # Those in which a scheduler was last looked for.
-        self._was_misdirected = self._is_bare = False
+        self._was_misdirected = self._is_bare = self.is_too_late = False
         self.endpoint = client.endpoints.choose(self._searched)  # With none, the driver must probe for one.
         is_silent_for_long = ask.is_whole or ask.may_be_deferred
         if is_silent_for_long and self.endpoint and self.endpoint.sends_early_heartbeats is None:
@@ -141,6 +143,20 @@ class Call:
         return geos if geos and any(each.may_be_in(geos) for each in self._endpoints.all) else None
 
     @property
+    def is_shut_in(self) -> bool:
+        """Whether it has no content, and only its key's geos keep it from a scheduler that answers.
+
+        Its caller can ask that one directly, so it is not kept waiting for those inside.
+        """
+        if self.ask.body or not (self._failures and (geos := self._geos_to_call)):
+            return False
+        answering = [each for each in self._endpoints.all if each.probed_s > each.mute_s]
+        inside = [each for each in self._endpoints.all if each.may_be_in(geos)]
+        is_mute = all(each.ejected and each.failed_s > each.alive_s for each in inside)
+        has_other = any(each.probed_s > self.tries.began_s for each in answering if each not in inside)
+        return is_mute and has_other and monotonic() > self.tries.began_s + _SHUT_IN_S
+
+    @property
     def _can_move(self) -> bool:
         return (
             self._timeouts.follows_hints and len(self._endpoints.all) > 1 and not self.ask.resumes_by_itself
@@ -162,7 +178,7 @@ class Call:
         if self.is_closed or self._client.is_closed:
             raise httpx2.ReadError("the stream or its client was closed")
         now_s = monotonic()
-        if now_s >= self.last_try_s or self.lacks_ids:
+        if now_s >= self.last_try_s or self.lacks_ids or self.is_shut_in or self.is_too_late:
             return False
         if now_s + (_MIN_TRY_S if self._failures else 0.0) >= self._patient_until_s:
             raise httpx2.ReadTimeout("the SDK's timeout has passed")
@@ -219,6 +235,8 @@ class Call:
             headers[b"X-Resumable" if ask.is_streamed else b"X-Resumable-Whole"] = (
                 b"0" if ask.is_batch else b"1"
             )
+            if ask.is_batch and ask.is_streamed:
+                headers[b"X-Resumable-Prompts"] = b"%d" % self._may_add_to_body
             headers[b"X-Call-Key"] = ask.headers.get(b"x-call-key") or tries.key
             if tries.unanswered:
                 headers[b"X-Sent-Before"] = b"%d" % tries.unanswered
@@ -249,7 +267,7 @@ class Call:
         self._is_bare = bool(ask.body) and not endpoint.takes(self._geos)
         if self._is_bare:
             return headers | dict.fromkeys(ask.headers.keys() & {b"x-delivered-text"}, b""), b""
-        return headers, self._ask_to_resume(headers) if self.begun and not ask.is_batch else ask.body
+        return headers, self._ask_to_resume(headers) if self.sieve.event_id else ask.body
 
     def _ask_to_resume(self, headers: dict[bytes, bytes]) -> bytes:
         """Adds to the headers, and returns the body."""
@@ -258,11 +276,13 @@ class Call:
             b"last-event-id" not in self.ask.headers
         ):  # A caller that gave an id itself may have had later events.
             headers[b"X-Is-Latest"] = b"1"
+        if batch := self.sieve.batch:
+            return with_field(self.ask.body, b"last_event_ids", [each.decode() for each in batch.event_ids])
         text = self.sieve.delivered_text() if self.ask.is_streamed else ""
         if header := delivered_text_header(text):
             headers[b"X-Delivered-Text"] = header.encode()
         self._has_text_in_body = bool(text) and not header and self._may_add_to_body
-        return with_delivered_text(self.ask.body, text) if self._has_text_in_body else self.ask.body
+        return with_field(self.ask.body, b"delivered_text", text) if self._has_text_in_body else self.ask.body
 
     # During a try.
 
@@ -275,13 +295,16 @@ class Call:
         return Unanswered(endpoint, self._endpoints, probe, self.sent_s, is_link_suspect, self.begun)
 
     def is_answered_by(self, status: int, headers: Headers, body: bytes = b"") -> bool:
-        """Whether this is the answer, or another scheduler should be asked. Only a `503` needs its body."""
+        """Whether this is the answer, or another try is needed. Only a `400` or `503` needs its body."""
         ask, move_to = self.ask, headers.get(b"x-move-to", b"").decode("latin-1")
         self.give_turn_back()
         if self.endpoint:
             note_answer(self.endpoint, monotonic() - self.sent_s)
             if self._must_try_again(self.endpoint, status, headers):
                 return False
+        if status == 400 and _TOO_SHORT in body and self.left_s < self._allowed_s / 2:
+            self.is_too_late = True  # Its caller's own deadline may have been ample.
+            return False
         if self._is_bare and status in (400, MISDIRECTED):  # The first is from one that has an older binding.
             return status == MISDIRECTED
         is_from_scheduler = b"x-request-id" in headers and b"json" in headers.get(b"content-type", b"")
@@ -330,7 +353,8 @@ class Call:
     def _begin(self, headers: Headers) -> None:
         ask, now_s = self.ask, monotonic()
         if not self.begun:
-            self.tries.is_accepted, self.sieve.event_id = True, headers.get(b"x-resume-from", b"")
+            self.tries.is_accepted = True
+            self.sieve.event_id = b"" if ask.is_batch else headers.get(b"x-resume-from", b"")
             if b"x-deadline-ms" not in ask.headers:
                 self.tries.stated_s = seconds_in(headers.get(b"x-deadline-ms"))
                 self._set_deadline()
@@ -347,7 +371,7 @@ class Call:
             ask.is_streamed or is_direct
         ):  # A whole reply can wait for its end.
             silence_s = max(silence_s, min(self.left_s, _MAX_HELD_BACK_S))
-        if ask.is_batch:  # To leave would only end it.
+        if ask.is_batch and b"x-resume-from" not in headers:  # To leave would only end it.
             silence_s = max(silence_s, self.left_s)
         self.silence_s = min(silence_s * 2.0 ** min(self._mute_connections, 10), self._callers_wait_s)
         self._mute_connections += 1
@@ -386,7 +410,7 @@ class Call:
 
     def move_on(self, error: Exception | None = None, *, was_paused: bool = False) -> float:
         """Leaves the scheduler, and says how long to wait before trying again. Raises if it is time to give up."""
-        if self.is_closed or self._client.is_closed:
+        if self.is_closed or self._client.is_closed or self.is_too_late:
             return 0.0
         if self._was_misdirected:  # That scheduler has not failed, and other keys may go on using it.
             self._was_misdirected, self.endpoint = False, None
@@ -442,17 +466,21 @@ class Call:
             return 0.0
         return max(min(random.uniform(0.1, 0.5), self.wait_s / 8), 0.0)
 
-    def farewell(self) -> tuple[Endpoint, dict[bytes, bytes]] | None:
+    def farewells(self) -> list[tuple[Endpoint, dict[bytes, bytes]]]:
         """Where to say that its caller has left for good, and with what headers. Else its reply would be kept."""
         ask, geos = self.ask, self._geos_to_call
         if self.sieve.is_over or not self.sieve.event_id or asks_to_resume(ask.headers):
-            return None
+            return []
         # Its caller's timeout ejects a scheduler that may be sound, and may be the only one.
         endpoint = self.endpoint or self._endpoints.choose(geos) or self._last_tried
         if not (endpoint and endpoint.takes(geos)):
-            return None
+            return []
         headers = {name: value for name, value in ask.headers.items() if not name.startswith(_OF_THE_BODY)}
-        return endpoint, headers | {b"last-event-id": self.sieve.event_id}
+        batch = self.sieve.batch
+        event_ids = (
+            [each for each in batch.event_ids if not is_last(each)] if batch else [self.sieve.event_id]
+        )
+        return [(endpoint, headers | {b"last-event-id": each}) for each in event_ids]
 
     def _has_had_its_round(self) -> bool:
         """It gets one try more than it has schedulers, since its caller's own retry would lack its call key."""

@@ -66,10 +66,10 @@ def delivered_text_header(text: str) -> str | None:
     return header if text and len(header) <= _MAX_HEADER_BYTES else None
 
 
-def with_delivered_text(body: bytes, text: str) -> bytes:
-    """The body of a resume whose text is too long for that header."""
-    field = json.dumps(text, ensure_ascii=False).encode(errors="replace")
-    return b'%b,"delivered_text":%b}' % (body.rstrip().removesuffix(b"}"), field)
+def with_field(body: bytes, name: bytes, value: object) -> bytes:
+    """The body of a resume that must say more than a header can."""
+    field = json.dumps(value, ensure_ascii=False).encode(errors="replace")
+    return b'%b,"%b":%b}' % (body.rstrip().removesuffix(b"}"), name, field)
 
 
 def is_worth_moving(left_s: float) -> bool:
@@ -158,6 +158,7 @@ class Endpoint:
     probed_s: float = float("-inf")  # When it last answered a probe, whatever it said.
     mute_s: float = float("-inf")  # When its last probe timed out, if that is how that ended.
     probe_timeout_s: float = PROBE_TIMEOUT_S
+    upload_s_per_byte: float = 16e-6  # Until the answer to its last large request. At first, 0.5 Mb/s.
     geo: str = ""  # Empty until it is known.
     turns: Turns = field(default_factory=Turns, repr=False)
 

@@ -4,6 +4,7 @@ import json
 import re
 from typing import Any
 
+from lanternfall.client.batches import BatchPlaces, place_of
 from lanternfall.client.requests import Headers
 
 # The client knows only what it has received. A scheduler may have sent the whole reply.
@@ -22,6 +23,10 @@ RESIDENCY_ERROR = {
     "message": "`data_residency` is not supported. Send `inference_geo`, or bind the key to its `geos`.",
     "code": "unsupported_parameter",
     "param": "data_residency",
+}
+SHUT_IN_ERROR = {
+    "message": "No scheduler inside this key's `geos` answers, and the key is sent to no other. Ask one directly.",
+    "code": "no_scheduler",
 }
 SPOILED = "the answer does not go on from `Last-Event-ID`, which a proxy may have dropped."
 _HINT = re.compile(rb"^: move-to ([!-~]+)\n", re.MULTILINE)
@@ -62,12 +67,6 @@ def whole_in(events: bytes) -> tuple[int, bytes] | None:
         if b"status" in fields or is_error(fields.get(b"data", b"")):
             return int(fields.get(b"status", 504)), fields[b"data"]
     return None
-
-
-def place_of(event_id: bytes) -> list[bytes]:
-    """The request that an id belongs to, and how many of its tokens it covers."""
-    parts = event_id.split(b".")
-    return parts[:1] + parts[-4:-3]
 
 
 def is_last(event_id: bytes) -> bool:
@@ -121,9 +120,9 @@ def error_event(status: int, body: bytes) -> bytes:
 class EventSieve:
     """Joins the events of a reply's connections, holding back any that a resume would send again."""
 
-    def __init__(self, *, is_batch: bool = False) -> None:
-        self._is_batch = is_batch
-        # A stream with several prompts has no ids, so it is sent again only until its first event.
+    def __init__(self, prompts: int = 1) -> None:
+        self.batch = BatchPlaces(prompts) if prompts > 1 else None
+        # If a stream with several prompts has no ids, it is sent again only until its first event.
         self.is_last_try = False
         self.event_id = b""  # Where a resume goes on from.
         self.is_over = False
@@ -135,6 +134,8 @@ class EventSieve:
     def begin_connection(self, resumed_from: bytes) -> None:
         self._partial, self._unconfirmed = bytearray(), b""
         self._resumed_from = resumed_from  # Until the first event has shown that it goes on from there.
+        if self.batch:
+            self.batch.begin_connection()
 
     @property
     def is_between_events(self) -> bool:
@@ -176,11 +177,19 @@ class EventSieve:
             failed = is_error(said)
             if failed and DRAINING_CODE in said and not self.is_last_try:
                 break  # The response ends here, and so looks like any other that was cut short.
-            self.is_last_try |= self._is_batch and bool(said)
+            if self.batch and said and (event_id or self.batch.has_any) and not (failed or is_end(fields)):
+                if not self.batch.goes_on_with(event_id, said):
+                    return self._spoil(confirmed)
+                if not self.batch.is_told_again(said) or event_id:
+                    self._unconfirmed += event + b"\n\n"
+                if self.batch.has_all and (event_id or finishes(said)):
+                    confirmed, self._unconfirmed = confirmed + self._unconfirmed, b""
+                    self.event_id, self._resumed_from = event_id or self.event_id, b""
+                continue
+            self.is_last_try |= bool(self.batch and said)
             if self._resumed_from and said and not failed:
                 if place_of(event_id) != place_of(self._resumed_from):
-                    self.is_over = self.is_spoiled = True
-                    return refusal_event(SPOILED)
+                    return self._spoil(b"")
                 self._resumed_from = b""
             if not event_id and self._has_finish_reason and finishes(said):
                 continue  # A resume is told again, for a client that keeps nothing but the id.
@@ -190,6 +199,10 @@ class EventSieve:
             if self.is_over or event_id or not self.event_id:  # With no id, nothing will be sent again.
                 confirmed, self._unconfirmed = confirmed + self._unconfirmed, b""
                 self.event_id = event_id or self.event_id
-        if confirmed and self.event_id and not self.is_over:
+        if confirmed and self.event_id and not (self.is_over or self.batch):
             self._keep(confirmed)
         return confirmed
+
+    def _spoil(self, confirmed: bytes) -> bytes:
+        self.is_over = self.is_spoiled = True
+        return confirmed + refusal_event(SPOILED)

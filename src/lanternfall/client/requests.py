@@ -28,7 +28,7 @@ class Ask(NamedTuple):
     allowed_s: float = math.inf
     makes_reply: bool = False
     is_streamed: bool = False
-    is_batch: bool = False  # It has several prompts, so it cannot be resumed. It can be repeated.
+    prompts: int = 1  # With several, only a stream can be resumed. Any other call can be repeated.
     may_be_deferred: bool = False
     resumes_by_itself: bool = False  # The front's caller does, so its request is passed on as it is.
     geo: str = ""  # Its `inference_geo`.
@@ -48,13 +48,19 @@ class Ask(NamedTuple):
             is_streamed = msgspec.convert(stream, bool, strict=False)
         except msgspec.ValidationError:
             is_streamed = False
-        is_batch = isinstance(prompt, list) and len(prompt) > 1 and isinstance(prompt[0], str | list)
+        prompts = (
+            len(prompt) if isinstance(prompt, list) and prompt and isinstance(prompt[0], str | list) else 1
+        )
         may_wait = headers.get(b"x-may-defer") == b"1" or allowed_s >= DEFERRABLE_DEADLINE_S
         may_be_deferred = may_wait and options.get("service_tier") == "flex"
-        if is_batch and not is_streamed and deadline_ms is None:
+        if prompts > 1 and not is_streamed and deadline_ms is None:
             allowed_s = math.inf  # Its `200`, which states its deadline, comes only with its end.
         geo = given if isinstance(given := options.get("inference_geo"), str) and given != "global" else ""
-        return cls(headers, body, allowed_s, True, is_streamed, is_batch, may_be_deferred, geo=geo)
+        return cls(headers, body, allowed_s, True, is_streamed, prompts, may_be_deferred, geo=geo)
+
+    @property
+    def is_batch(self) -> bool:
+        return self.prompts > 1
 
     @property
     def is_whole(self) -> bool:

@@ -18,6 +18,7 @@ from lanternfall.client.endpoints import Endpoint, HealthProbe
 from lanternfall.client.events import (
     DEADLINE_ERROR,
     RESIDENCY_ERROR,
+    SHUT_IN_ERROR,
     TOO_LARGE_ERROR,
     EventSieve,
     error_body,
@@ -34,6 +35,7 @@ PIECE_BYTES = 2**13  # A socket that has room takes this much without blocking.
 _MIN_LOOK_GAP_S, _MAX_LOOK_GAP_S = 0.001, 0.05
 _FIRST_SDK_BACKOFF_S, _MAX_SDK_BACKOFF_S = 0.5, 8.0
 _MAX_SDK_SLEEP_S = 120.0
+_UPLOAD_MARGIN = 2.0
 _NEARLY_DUE_S = 3.0
 _WORK_S = 0.003  # Of CPU, for a stream to break, try to resume, and raise.
 _MAX_WORK_S, _MAX_WORK_SHARE = 0.8, 0.35  # Of a deadline. A scheduler would have given up even sooner.
@@ -82,7 +84,7 @@ class SdkCall(Call):
         ask = Ask(headers := _by_name(request.headers), request.content)
         if request.url.path.rstrip("/").endswith(REPLY_PATHS):
             ask = Ask.for_reply(headers, request.content, options_of(headers, request.content))
-        sieve = EventSieve(is_batch=ask.is_batch)
+        sieve = EventSieve(ask.prompts)
         sieve.event_id = tries.event_id
         super().__init__(ask, client, tries, sieve, request.extensions.get("timeout", {}))
         self._request, path = request, request.url.raw_path
@@ -113,8 +115,14 @@ class SdkCall(Call):
             return _json_answer(400, error_body(RESIDENCY_ERROR))
         if len(self.ask.body) > MAX_BODY_BYTES:
             return _json_answer(413, error_body(TOO_LARGE_ERROR))
+        if self.is_shut_in:
+            return _json_answer(503, error_body(SHUT_IN_ERROR))
         if self.lacks_ids and self.left_s > 0:
-            has = "several prompts" if self.ask.is_batch else "no event ids, which a proxy may have dropped"
+            has = (
+                "several prompts, and no event ids"
+                if self.ask.is_batch
+                else "no event ids, which a proxy may have dropped"
+            )
             return httpx2.Response(502, text=f"it has {has}")
         return _json_answer(504, error_body(DEADLINE_ERROR))
 
@@ -153,9 +161,13 @@ class SdkCall(Call):
 
     def wire_to(self, endpoint: Endpoint, probe: Callable[[Endpoint], HealthProbe]) -> Wire:
         def is_link_suspect() -> bool:
-            may_be_uploading = len(self.ask.body) > PIECE_BYTES and not wire.sending()
-            return self._client.is_link_full or (may_be_uploading and bool(endpoint.sends_early_heartbeats))
+            if self._client.is_link_full or not is_large:
+                return self._client.is_link_full
+            return not wire.sending() if endpoint.sends_early_heartbeats else monotonic() < uploaded_by_s
 
+        # A proxy may have taken the body in its scheduler's place, and another scheduler may answer its probes.
+        is_large, upload_s = len(self.ask.body) > PIECE_BYTES, len(self.ask.body) * endpoint.upload_s_per_byte
+        uploaded_by_s = monotonic() + min(_UPLOAD_MARGIN * upload_s, self.left_s / 2)
         waiting, wire = self.unanswered(endpoint, probe, is_link_suspect), Wire(lambda: self.left_s)
         wire.waits = lambda limit_s: waiting.waits(min(limit_s, max(self.left_s, 0.001)), self.wait_s)
         return wire
@@ -211,7 +223,9 @@ class SdkCall(Call):
 
     def takes(self, response: httpx2.Response) -> bool:
         status, headers, stream = response.status_code, _by_name(response.headers), response.stream
-        body = b"".join(stream) if status == 503 and isinstance(stream, httpx2.ByteStream) else b""
+        if self.endpoint and len(self.ask.body) > PIECE_BYTES and status < 500 and not self._is_bare:
+            self.endpoint.upload_s_per_byte = (monotonic() - self.sent_s) / len(self.ask.body)
+        body = b"".join(stream) if status != 200 and isinstance(stream, httpx2.ByteStream) else b""
         if not self.is_answered_by(status, headers, body):
             return False
         if status >= 400 and monotonic() + self._sdks_sleep_s(headers) >= self.last_try_s:

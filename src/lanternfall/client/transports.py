@@ -92,7 +92,7 @@ class _Transport(Driver[Any]):
             raise
 
     def _say_all_farewells(self) -> list[Any]:
-        calls = [call for each in self._calls.valuerefs() if (call := each()) and call.farewell()]
+        calls = [call for each in self._calls.valuerefs() if (call := each()) and call.farewells()]
         return [self._start(self.say_farewell(call)) for call in calls]
 
     @abstractmethod
@@ -114,19 +114,23 @@ class _Transport(Driver[Any]):
 
     async def say_farewell(self, call: SdkCall) -> bool:
         """It waits for the answer, since the next call may need this one's place under `max_streams`."""
-        if farewell := self._calls.get(id(call.tries)) is call and call.farewell():
+        farewells = call.farewells() if self._calls.get(id(call.tries)) is call else []
+        requests = []
+        for endpoint, headers in farewells:
             self._calls.pop(id(call.tries), None)
-            endpoint, headers = farewell
             request = probe_request(endpoint, STOP_PATH)
             request.method = "DELETE"
             request.headers.update({name: value for name, value in headers.items() if name != b"host"})
             request.headers["connection"] = "close"  # Its client may have been closed already.
-            with suppress(Exception):
-                await self._fetch_to_the_end(endpoint, request)
-        return bool(farewell)
+            requests.append((endpoint, request))
+        if requests:
+            await self._send_to_the_end(requests)
+        return bool(requests)
 
-    async def _fetch_to_the_end(self, endpoint: Endpoint, request: httpx2.Request) -> None:
-        await self._fetch(endpoint, request)
+    async def _send_to_the_end(self, requests: list[tuple[Endpoint, httpx2.Request]]) -> None:
+        with suppress(Exception):
+            for endpoint, request in requests:
+                await self._fetch(endpoint, request)
 
     @abstractmethod
     async def _send(self, call: SdkCall, request: httpx2.Request) -> httpx2.Response:
@@ -242,12 +246,12 @@ class AsyncResumingTransport(_Transport, AsyncioDriver, httpx2.AsyncBaseTranspor
         await (response := await self._exchange(probe)).aread()
         return response
 
-    async def _fetch_to_the_end(self, endpoint: Endpoint, request: httpx2.Request) -> None:
+    async def _send_to_the_end(self, requests: list[tuple[Endpoint, httpx2.Request]]) -> None:
         """A caller that is being cancelled does not wait."""
 
         async def fetch() -> None:
             with suppress(Exception):
-                await asyncio.wait_for(self._fetch(endpoint, request), _FAREWELLS_S)
+                await asyncio.wait_for(_Transport._send_to_the_end(self, requests), _FAREWELLS_S)
 
         self._farewells.add(task := asyncio.create_task(fetch(), context=unwatched()))
         task.add_done_callback(self._farewells.discard)
@@ -477,7 +481,7 @@ async def _read_all(read: _Read) -> bytes:
 
 
 def _is_whole_answer(response: httpx2.Response) -> bool:
-    return response.status_code in (200, 503) and "json" in response.headers.get("content-type", "")
+    return response.status_code in (200, 400, 503) and "json" in response.headers.get("content-type", "")
 
 
 def _base_url(urls: Urls) -> httpx2.URL:

@@ -6,7 +6,8 @@ from collections.abc import Callable
 import msgspec
 
 from lanternfall.api.reply.writer import END_OF_COMMENT, KEEP_ALIVE
-from lanternfall.client.events import EventSieve, fields_of, place_of
+from lanternfall.client.batches import place_of
+from lanternfall.client.events import EventSieve, fields_of
 
 _OWN_LINES = (b"id:", b"status:", b":")
 # One HTTP chunk that is one event, whose id says that the reply goes on. Nearly every read is one.
@@ -16,15 +17,15 @@ _ORDINARY = re.compile(
 
 
 class PlainEvents(EventSieve):
-    def __init__(self, *, is_batch: bool = False) -> None:
-        super().__init__(is_batch=is_batch)
+    def __init__(self, prompts: int = 1) -> None:
+        super().__init__(prompts)
         self._count = 0
         self._first = b""  # The first event.
         self._held = b""  # Written together with the next event, as `EventWriter` does.
 
     @property
     def allows_shortcut(self) -> bool:
-        return self.is_between_events and self._count > 0 and not (self._held or self.is_over)
+        return self.is_between_events and self._count > 0 and not (self._held or self.is_over or self.batch)
 
     def shortcut(self, write: Callable[[bytes], None], chunk: bytes) -> bool:
         """Does all that `plain` and both connections would, for an ordinary chunk. Returns whether it was one."""

@@ -23,7 +23,7 @@ from lanternfall.api.prompt.image_data import without_image_data
 from lanternfall.api.reply.writer import KEEP_ALIVE
 from lanternfall.client.call import Call
 from lanternfall.client.endpoints import ASK_FOR_HEARTBEATS, Endpoint
-from lanternfall.client.events import SPOILED, has_events, whole_in
+from lanternfall.client.events import SHUT_IN_ERROR, SPOILED, has_events, whole_in
 from lanternfall.client.requests import STOP_PATH, Ask, asks_to_resume
 from lanternfall.client.silence import MAX_CROWDED_OUT_S, crowded_out_s
 from lanternfall.client.state import Tries
@@ -34,6 +34,7 @@ from lanternfall.runtime.process import bare_traceback
 log = logging.getLogger(__name__)
 
 _NO_SCHEDULER = ApiError(503, "no_scheduler", "The front got no answer from any scheduler.")
+_SHUT_IN = replace(_NO_SCHEDULER, message=SHUT_IN_ERROR["message"])
 _NOT_RESUMED = ApiError(502, "resume_refused", "The reply's scheduler was lost, and no other took it over.")
 _HOP_HEADERS = frozenset(
     b"connection content-length expect keep-alive te transfer-encoding upgrade x-proxy-takes-heartbeats".split()
@@ -85,7 +86,7 @@ class Relay:
         on_accepted: Callable[[], None],
     ) -> None:
         self._schedulers, self._client, self._http, self._on_accepted = schedulers, client, http, on_accepted
-        self._events = PlainEvents(is_batch=ask.is_batch)
+        self._events = PlainEvents(ask.prompts)
         self._call = Call(ask, schedulers.client, Tries(http.arrived_s, tries_before(http)), self._events)
         self._shortcut = partial(self._events.shortcut, client.transport.write) if http.chunked else None
         self._is_resumed = ask.is_streamed or ask.is_whole  # Any other events are passed on as they are.
@@ -106,8 +107,9 @@ class Relay:
             with suppress(httpx2.TransportError):
                 await self._schedulers.reach(call, self._try)
             if not self._is_done:
-                is_late = call.left_s <= 0
-                self._fail((errors.DEADLINE if is_late else _NOT_RESUMED) if call.begun else _NO_SCHEDULER)
+                is_late = call.is_too_late or (call.begun and call.left_s <= 0)
+                unanswered = _SHUT_IN if call.is_shut_in else _NO_SCHEDULER
+                self._fail(errors.DEADLINE if is_late else _NOT_RESUMED if call.begun else unanswered)
         except Exception as error:
             log.error("a request could not be relayed\n%s", bare_traceback(error))
             self._client.transport.abort()
@@ -285,8 +287,7 @@ class Relay:
                 upstream.transport.resume_reading()
 
     def on_disconnect(self) -> None:
-        if self._is_resumed and not self._is_done and (farewell := self._call.farewell()):
-            endpoint, headers = farewell
+        for endpoint, headers in self._call.farewells() if self._is_resumed and not self._is_done else ():
             self._schedulers.tell(endpoint, _head(b"DELETE", STOP_PATH, _end_to_end(headers)))
         self._is_done = True
         if self._upstream:

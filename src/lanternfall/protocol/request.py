@@ -130,7 +130,7 @@ class Request:
     arrived_s: float  # On the scheduler's clock, as is the deadline.
     deadline_s: float
     ignore_eos: bool = False
-    sim_output_tokens: int = 0  # Passed to the simulated engine, and read by nothing else. 0 is none.
+    sim_output_tokens: int = 0  # For the simulated engine. No plan may rest on it. 0 is none.
     flex: bool = False
     resume: Resume | None = None
     client: Any = None  # For the API server's own use.

@@ -375,6 +375,7 @@ async def _story(report: SeedReport, world: World) -> None:
         report.seen["hidden reasoning" if caller.is_hidden else "several prompts"] += bool(
             caller.tries[-1].usage
         )
+        report.seen["resumes of several prompts"] += sum(len(each.resumes) for each in caller.tries)
         report.breaches += caller.judge()
         purchases += caller.purchases()
     lost = {request_id for request_id, losses in world.witness.losses.items() if losses}

@@ -2,7 +2,8 @@
 
 Each prompt is a request of its own, with its own id, plan, failover and bill. They share a connection and a fate:
 none is accepted until all are granted and on record, and if one fails, the unfinished ones are cancelled. So they
-enter each stage together, except that streamed replies end one by one.
+enter each stage together, except that streamed replies end one by one. A stream is resumed as one call too, which
+resumes each of its requests from that request's own last event.
 """
 
 import asyncio
@@ -16,7 +17,7 @@ from msgspec import structs
 
 from lanternfall.api.dialects.base import to_json
 from lanternfall.api.dialects.completions import CompletionsEncoder
-from lanternfall.api.errors import DEADLINE, UNREAD, ApiError, invalid, unsupported
+from lanternfall.api.errors import DEADLINE, DRAINING, SUPERSEDED, UNREAD, ApiError, invalid, unsupported
 from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.http.response import Responder
@@ -34,7 +35,8 @@ from lanternfall.protocol.tokens import TOKEN_BYTES
 MAX_PROMPTS = 128
 BATCH_PREFIX = "batch-"
 _LIST_OF_PROMPTS = re.compile(rb'"prompt"\s*:\s*\[\s*["\[]')
-_FOR_RESUMING = ("X-Resumable", "X-Resumable-Whole", "Last-Event-ID")
+_FOR_RESUMING = ("X-Resumable", "X-Resumable-Whole")
+_EVENT_IDS = "last_event_ids"
 
 MakeStream = Callable[[StreamOwner, ReplyServices, HttpConnection, ParsedRequest], ResponseStream]
 
@@ -50,22 +52,37 @@ def split_batch(http: HttpRequest, max_streams: int | None) -> list[HttpRequest]
     prompts = fields.pop("prompt", None)
     if not (isinstance(prompts, list) and len(prompts) > 1 and isinstance(prompts[0], str | list)):
         return [http]
-    if len(prompts) > (most := min(MAX_PROMPTS, max_streams or MAX_PROMPTS)):
+    event_ids = _event_ids_in(http, fields.pop(_EVENT_IDS, None), len(prompts))
+    if len(prompts) > (most := min(MAX_PROMPTS, MAX_PROMPTS if event_ids else max_streams or MAX_PROMPTS)):
         raise invalid("prompt", f"may hold at most {most} prompts for this key")
     if len(to_json(fields)) * len(prompts) > MIN_BODY_LIMIT_BYTES:
         raise invalid("prompt", "holds too many prompts for other fields that are so large")
     for header in _FOR_RESUMING:
         if http.headers.get(header.lower().encode(), b"0").strip() != b"0":
-            raise unsupported(header, "a call with several prompts cannot be resumed")
+            raise unsupported(header, "only a stream with several prompts resumes, by X-Resumable-Prompts")
     parts = []
     for number, prompt in enumerate(prompts):
-        headers = http.headers
+        headers = http.headers | {b"x-resumable": http.headers.get(b"x-resumable-prompts", b"0")}
+        if event_ids:
+            headers[b"last-event-id"] = event_ids[number]
         if key := headers.get(
             b"x-call-key"
         ):  # Or two equal prompts would be billed as two tries of one call.
             headers = headers | {b"x-call-key": b"%b\n%d" % (key, number)}
         parts.append(replace(http, headers=headers, body=bytearray(to_json(fields | {"prompt": prompt}))))
     return parts
+
+
+def _event_ids_in(http: HttpRequest, given: object, prompts: int) -> list[bytes]:
+    """Returns those of a resume. Its header makes it one from the start, before its body has been read."""
+    if not (header := http.headers.get(b"last-event-id")) and given is None:
+        return []
+    event_ids = [str(each).encode(errors="replace") for each in given] if isinstance(given, list) else []
+    if len(event_ids) != prompts or len({each.partition(b".")[0] for each in event_ids}) != prompts:
+        raise invalid(_EVENT_IDS, "must have the last event id of each prompt, in order", "invalid_event_id")
+    if header not in event_ids:
+        raise invalid("Last-Event-ID", f"must be one of `{_EVENT_IDS}`. A proxy may have dropped it")
+    return event_ids
 
 
 class Batch:
@@ -85,7 +102,7 @@ class Batch:
         sampling = requests[0].request.sampling
         group = PromptGroup(len(requests), sum(len(each.request.tokens) for each in requests) // TOKEN_BYTES)
         for number, parsed in enumerate(requests):
-            parsed.request.group = group
+            parsed.request.group = None if parsed.resume_token else group
             first_choice = number * (sampling.choices if sampling else 1)
             parsed.reply_options = structs.replace(
                 parsed.reply_options, batch_id=self.id, first_choice=first_choice
@@ -96,8 +113,11 @@ class Batch:
             try:
                 begin(self._connection, parsed, partial(_Member, self))
             except ApiError as error:
+                if self._has_begun:  # Its resume must go elsewhere, and only a broken connection says so.
+                    self.break_off(error.code)
+                    return
                 self.fail(replace(error))
-            if self._error:
+            if self._error or self._connection.transport.is_closing():
                 return
 
     def on_flow(self) -> None:
@@ -109,6 +129,13 @@ class Batch:
         self._ready.clear()
         for member in members:
             member.on_disconnect()
+
+    def break_off(self, reason: str) -> None:
+        members, self.members = self.members, []
+        self._ready.clear()
+        for member in members:
+            if member.stage is not Stage.ENDED:
+                ResponseStream.break_off(member, reason)
 
     def enter_together(self, stage: Stage, enter: Callable[[], None]) -> None:
         if self._error:
@@ -126,6 +153,8 @@ class Batch:
         if not self._has_begun:
             self._has_begun = True
             self._connection.begin_events(self.id, headers, data)
+        elif data:
+            self._connection.send(data)
 
     def end_events(self, data: bytes) -> None:
         if data:
@@ -154,6 +183,7 @@ class Batch:
         have_all_failed = error.code == DEADLINE.code and not self.last_due.has_default_deadline
         for member in self.members:
             if not (member.stage is Stage.ENDED or (member.closed and member.parsed.streamed)):
+                member.parsed.request.may_resume &= error.code in (DRAINING.code, SUPERSEDED.code)
                 member.fail(error, "failed" if have_all_failed and member.accepted else "cancelled")
 
     def _respond_if_ended(self) -> None:
@@ -163,6 +193,8 @@ class Batch:
         first = self.members[0]
         if error and first.accepted:
             error = replace(error, request_ids=tuple(each.request.id for each in self._requests))
+        if error and first.parsed.resume_token:
+            error = error.for_a_resume()
         if self._has_begun:
             last = first.parsed.dialect.errors.event(error) if error else first.encoder.closing(self._usage())
             connection.end_events(last)
@@ -215,6 +247,9 @@ class _Member(ResponseStream):
     @property
     def _last_due(self) -> Request:
         return self._batch.last_due
+
+    def break_off(self, reason: str) -> None:
+        self._batch.break_off(reason)
 
     def pad(self) -> None:
         self.connection.pad(self._batch.id, self.deadline_header)

@@ -179,6 +179,7 @@ def length_failure(stream: Stream) -> EngineFailure | None:
     prompt_tokens = len(request.tokens) // TOKEN_BYTES
     may_stop = request.has_stops or request.is_passthrough
     least = (request.sampling.min_tokens if request.sampling else 0) if may_stop else request.known_tokens
+    least = min(least, request.sim_output_tokens or least)
     tokens = min(least, request.max_tokens, pool.cluster_state.window_tokens() - prompt_tokens)
     needed_s = tokens * min(profile.step_s(1, prompt_tokens) for profile in pool.profiles)
     if needed_s <= _HOPELESS * request.allowed_s:
