@@ -1031,6 +1031,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 - [A backlog that was shipped again was billed twice](bugs/bug-a-backlog-that-was-shipped-again-was-billed-twice.md)
 - [A bill moved to a reply that was never sent](bugs/bug-a-bill-moved-to-a-reply-never-sent.md)
+- [A bound key's look-up waited for its frozen geography](bugs/bug-a-bound-keys-look-up-waited.md)
 - [A bound key's look-ups need a scheduler inside its geos](bugs/bug-a-bound-keys-look-ups-needed-a-scheduler-inside.md)
 - [A bound request got 503 while its only pod was replaced](bugs/bug-a-bound-request-was-refused-as-its-pod-was-made.md)
 - [A call had several bills](bugs/bug-a-call-had-several-bills.md)
@@ -1041,8 +1042,10 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [kubectl drain took a pool's last engine](bugs/bug-a-drain-took-every-engine.md)
 - [A dropped or closed trio saved requests that were in no hole](bugs/bug-a-dropped-trio-saved-in-no-hole.md)
 - [One stream from abroad made its scheduler ping every scheduler of that region](bugs/bug-a-far-stream-pings-every-far-scheduler.md)
+- [A frozen pod passed for a short deadline](bugs/bug-a-frozen-pod-passed-for-a-short-deadline.md)
 - [A frozen scheduler billed a call that had timed out](bugs/bug-a-frozen-scheduler-billed-a-call-that-timed-out.md)
 - [A second settler's verdicts and copies changed bills once records had been dropped](bugs/bug-a-frozen-settlers-verdicts-were-counted-again.md)
+- [A stream got no empty event while its ending was held](bugs/bug-a-held-ending-had-no-pings.md)
 - [A hole missed the hour of its requests](bugs/bug-a-hole-missed-the-hour-of-its-requests.md)
 - [A kept reply lacked the logprobs from before its failover](bugs/bug-a-kept-reply-lacked-its-first-logprobs.md)
 - [A large hour could not be exported, and a smaller one paused streams](bugs/bug-a-large-hour-could-not-be-exported.md)
@@ -1069,6 +1072,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A recount left out long requests, and read the whole log](bugs/bug-a-recount-drops-long-requests.md)
 - [A recount tried every file in cold storage](bugs/bug-a-recount-tries-all-of-cold-storage.md)
 - [A restore succeeded though its bucket refused the latest keys](bugs/bug-a-refused-restore-succeeds.md)
+- [A relayed status lengthened a stream's pause](bugs/bug-a-relayed-status-lengthened-a-pause.md)
 - [A reply broke its schema, and completed as good](bugs/bug-a-reply-broke-its-schema.md)
 - [A reply did not wait for the only pod with the plugin to restart](bugs/bug-a-reply-did-not-wait-for-the-plugins-pod.md)
 - [A reserved pod was retired to make way for a need](bugs/bug-a-reserved-pod-made-way-for-a-need.md)
@@ -1103,9 +1107,11 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A whole tool call in plain JSON was reported as cut](bugs/bug-a-whole-json-call-is-called-cut.md)
 - [A woken relay dropped its own tokens](bugs/bug-a-woken-relay-dropped-its-own-tokens.md)
 - [A smaller pool that was added took the only large pod](bugs/bug-an-added-small-pool-took-the-large-pod.md)
+- [An ample deadline was called too short](bugs/bug-an-ample-deadline-was-called-too-short.md)
 - [A disk that had lost its file of tenants restored with no error](bugs/bug-an-emptied-table-passed-for-unwritten.md)
 - [An engine's first grammar decided which schemas were enforced](bugs/bug-an-engines-first-grammar-decided-what-was-enforced.md)
 - [An export of usage paid for everyone's streams](bugs/bug-an-export-paid-for-everyones-streams.md)
+- [An unstreamed call that could not be recorded got `504`](bugs/bug-an-unrecorded-call-got-504.md)
 - [An upgrade could leave a hole from 1969](bugs/bug-an-upgrade-could-leave-a-hole-from-1969.md)
 - [The example for Azure's prices could print that of Windows](bugs/bug-azure-price-is-that-of-windows.md)
 - [A bound request never got a pod](bugs/bug-bound-request-got-no-pod.md)
@@ -1173,6 +1179,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Engines with shelves on one machine could fill its shared memory together](bugs/bug-shelves-filled-shared-memory-together.md)
 - [Deadlines that could not be met bought prefill for nothing](bugs/bug-short-deadlines-bought-free-prefill.md)
 - [Short deadlines waited behind a crowd of resumes](bugs/bug-short-deadlines-waited-behind-a-crowd-of-resumes.md) (**partly fixed**)
+- [A pod with short stalls was never ejected](bugs/bug-short-stalls-ejected-no-pod.md)
 - [status did not say when a pod could not read its notices](bugs/bug-status-hid-unread-notices.md)
 - [Steady reclaims stopped engines from being rolled](bugs/bug-steady-reclaims-stopped-a-roll.md)
 - [Recorders that had stopped in order stopped every verdict](bugs/bug-stopped-recorders-stopped-every-verdict.md)
@@ -1186,6 +1193,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The roll from 0.4.0 restarted a bound tenant's only pod](bugs/bug-the-upgrading-roll-took-a-geos-last-pod.md)
 - [Thousands of orders stopped the controller](bugs/bug-thousands-of-orders-stopped-the-controller.md)
 - [Two store disks that are rolled back, and a third that is damaged, can deny confirmed writes](bugs/bug-three-bad-disks-deny-writes.md)
+- [Throttled requests were refused beside idle prefill servers](bugs/bug-throttled-requests-left-servers-idle.md)
 - [The trial of seeds passed by luck](bugs/bug-trial-of-seeds-passes-by-luck.md)
 - [Two resumes that were open at once both completed, with other tokens](bugs/bug-two-open-resumes-both-completed.md)
 - [Two different replies shared one branch](bugs/bug-two-replies-shared-one-branch.md)

@@ -12,7 +12,7 @@ its body was read had no stream at all.
 open. One that was never read takes the model and the prompt's length from the request's other facts.
 
 **What is given up.** A resume may come at any time after its deadline, and a final answer cannot change. An unread one that
-finds none of its request's facts records nothing, since a fact without the prompt's length would give a wrong bill.
+finds none of its request's facts looks again for 30 s, and then records nothing, since a fact without the prompt's length would give a wrong bill.
 
 **Test.** `test_every_prompt_that_misses_its_calls_deadline_has_failed` in `tests/api/test_batches.py`, and the three tests
 that begin `test_so_is_one` in `tests/api/test_pauses.py`, of which the last is expected to fail.
@@ -21,4 +21,4 @@ that begin `test_so_is_one` in `tests/api/test_pauses.py`, of which the last is 
 
 ## The exact conditions of the limit
 
-**A request can stay `cancelled` though a last resume was told `resume_timed_out`.** The resume must arrive after the deadline, or time out unread at a scheduler that cannot reach the request's records. *Why:* The error says `request_status: unknown`, since that scheduler cannot know or change the verdict.
+**A request can stay `cancelled` though a last resume was told `resume_timed_out`.** The resume must arrive after the deadline, or time out unread at a scheduler that cannot reach the request's records for 30 s. *Why:* The error says `request_status: unknown`, since that scheduler cannot know or change the verdict.

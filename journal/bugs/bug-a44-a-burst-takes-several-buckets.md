@@ -1,6 +1,6 @@
 # A44: A tenant could get more than its limits
 
-**Status:** fixed for restarts and handovers, and given up for a burst and a partition
+**Status:** fixed, but for a partition
 
 **Found by:** a model that read the manual
 
@@ -23,12 +23,14 @@ Three other designs were built as prototypes on the schedulers' buckets, in virt
 | Ask one owner, and refuse if it is silent | 1 | 1 | 1 | 0 | 140 ms |
 | Ask one owner, and serve if it is silent for 0.5 s | 1 | 1 | 9 | 1 | 140 ms, or 500 ms in a fault |
 
-Dividing also refused every prompt of a sixth of the limit. It and the next design refuse a tenant that has tokens, which is worse than the bug. The last holds a burst only while nothing fails, and makes new requests wait in a partition, which the third promise rules out. It would also add a round trip to every limited request outside the owner's region, and need a new exchange between releases, so it was not taken beyond the prototype.
+Dividing also refused every prompt of a sixth of the limit. It and the next design refuse a tenant that has tokens, which is worse than the bug. The last holds a burst only while nothing fails, and makes new requests wait in a partition, which the third promise rules out. It would also add a round trip to every limited request outside the owner's region, and need a new exchange between releases, so it was not taken beyond the prototype at first.
 
-**Test.** `tests/cluster/tenants/test_limits_through_restarts.py`, `test_debts.py` beside it, and `tests/api/test_shared_port.py`. `tests/scheduler/test_usage_exchange.py::test_a_burst_at_several_schedulers_takes_only_one_bucket` is expected to fail.
+**The fix for a burst** is that last design, without most of its cost. All schedulers together may spend a tenth of a bucket a second unheard, which is six times its refill, so steady traffic asks nobody. A prompt beyond that is claimed at the limit's arbiter, which a hash chooses. The request is placed and prefilled meanwhile, and only its acceptance waits. The arbiter keeps only the last 3 s of claims, each with its sender's own level, so it needs no hand-over, and a lone sender is never refused. A silent arbiter is waited for once, for 0.5 s at most, and then not until it answers again.
+
+**Test.** `tests/cluster/tenants/test_limits_through_restarts.py`, `test_debts.py` beside it, and `tests/api/test_shared_port.py`. For bursts, `tests/api/test_token_claims.py`.
 
 **Cost.** One small write a second while any limit on tokens is in use. A prompt that is given back while a scheduler restarts can be charged again from that one's file, which delays its tenant by under a minute. A handover from an earlier release shares nothing.
 
 ## The exact conditions of the limit
 
-**A burst at N schedulers can take N times a tenant's tokens a minute.** The tenant then waits out the debt. Each side of a partition also allows the whole limit. Set `max_streams` or `max_requests_per_s` too, to bound a burst. *Why:* Schedulers admit without asking each other, so that each side of a partition can serve.
+**While a limit's arbiter is out of reach, a burst at N schedulers can take N times a tenant's tokens a minute.** The tenant then waits out the debt. Each side of a partition also allows the whole limit. Set `max_streams` or `max_requests_per_s` too, to bound a burst. *Why:* Schedulers admit without asking each other, so that each side of a partition can serve.

@@ -14,4 +14,4 @@
 
 **Test.** `tests/api/test_missed_deadlines.py`, and `test_deadlines_that_cannot_be_met_buy_no_more_prefill_than_the_credit` in `tests/records/test_bills.py`.
 
-**Cost.** A fact takes one more byte. An unstreamed call with a short deadline and a large `max_tokens` takes credit even if its pod froze.
+**Cost.** A fact takes one more byte. At first [a frozen pod passed for a short deadline](bug-a-frozen-pod-passed-for-a-short-deadline.md).

@@ -50,13 +50,15 @@ async def test_a_request_that_nobody_resumes_is_counted_once_its_deadline_has_pa
     assert await counted(site) == ["client_disconnected"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first scheduler's memory knew of it")
-async def test_a_reply_that_is_fetched_again_after_its_first_scheduler_restarts_is_counted_once(rig):
-    first, second = await rig.start("a", stepping=True), await rig.start("b")
+@pytest.mark.parametrize("again_at", "abc")
+async def test_a_reply_that_is_fetched_again_after_its_first_scheduler_restarts_is_counted_once(
+    rig, again_at
+):
+    first, second, third = await rig.start("a", stepping=True), await rig.start("b"), await rig.start("c")
     await hang_up(first, heard := await begun(first, 5))
     await second.run(completion(), last_event_id=heard.marks[-1][0])
     await second.counted()
     rig.kill(first)
-    await rig.start("a")
-    await second.run(completion(), last_event_id=heard.marks[-1][0])
-    assert await counted(second) == ["length"]
+    sites = {"a": await rig.start("a"), "b": second, "c": third}
+    await sites[again_at].run(completion(), last_event_id=heard.marks[-1][0])
+    assert await counted(*sites.values()) == ["length"]

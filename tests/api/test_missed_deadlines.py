@@ -12,23 +12,27 @@ from tests.records.recorders import FIRST, LAPTOP
 
 PROMPT_TOKENS = 4000
 CASES = {
-    "a reply that is too long for it": (3000, False, False, PROMPT_TOKENS),
-    "a short reply whose pods are lost": (20, False, True, 0),
-    "a long stream whose pods are lost": (3000, True, True, 0),
+    "a reply that is too long for it": (3000, False, None, PROMPT_TOKENS),
+    "a short reply whose pods are lost": (20, False, 0.001, 0),
+    "a long stream whose pods are lost": (3000, True, 0.001, 0),
+    "a long reply whose pods are lost": (3000, False, 0.001, 0),
+    "one whose pods are lost later": (3000, False, 4, 0),
 }
 
 
-@pytest.mark.parametrize(("max_tokens", "is_streamed", "loses_pods", "billed"), CASES.values(), ids=CASES)
+@pytest.mark.parametrize(("max_tokens", "is_streamed", "loses_pods_s", "billed"), CASES.values(), ids=CASES)
 def test_a_tenant_with_no_credit_pays_only_for_a_deadline_that_was_too_short(
-    monkeypatch, max_tokens, is_streamed, loses_pods, billed
+    monkeypatch, max_tokens, is_streamed, loses_pods_s, billed
 ):
     monkeypatch.setattr(waivers, "_FIRST_SHARE", 0)
     monkeypatch.setattr(waivers, "OVERDRAFT_TOKENS", 0)
 
     async def story(world):
         def lose_pods_once_granted(message):
-            if loses_pods and isinstance(message, Granted):
-                asyncio.get_running_loop().call_later(0.001, setattr, world, "far_side", set(world.pods))
+            if loses_pods_s and isinstance(message, Granted):
+                asyncio.get_running_loop().call_later(
+                    loses_pods_s, setattr, world, "far_side", set(world.pods)
+                )
             return message
 
         world.tamper = lose_pods_once_granted

@@ -52,24 +52,22 @@ async def test_so_is_one_whose_deadline_passes_in_the_turn_of_the_loop_that_read
     assert [leg.ending for leg in await rig.legs(site, heard.id)][-1:] == ["failed"]
 
 
-UNREADABLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A fact needs its prompt's length.")
-
-
-@pytest.mark.parametrize("finds_facts", [True, pytest.param(False, marks=UNREADABLE)])
+@pytest.mark.parametrize("finds_facts", [True, False], ids=["at once", "later"])
 async def test_so_is_one_that_times_out_before_its_body_is_read(rig, monkeypatch, finds_facts):
     site = await rig.start(stepping=True)
     reading = await rig.start("b")
     await hang_up(site, heard := await begun(site, 5))
     monkeypatch.setattr("lanternfall.records.settler.Settler.decide", lambda *_: [])
-    if not finds_facts:
-        monkeypatch.setattr(site.records.views, "view", AsyncMock(return_value=Mock(facts=[])))
+    views = [AsyncMock(return_value=Mock(facts=[]))] * (0 if finds_facts else 2)
+    view = site.records.views.view
+    monkeypatch.setattr(site.records.views, "view", lambda *args: (views.pop() if views else view)(*args))
     await rig.pass_time(599.9)
     reader, writer = await asyncio.open_connection("127.0.0.1", int(site.url.rpartition(":")[2]))
     head = "POST /v1/completions HTTP/1.1\r\nAuthorization: Bearer ada\r\nContent-Length: 9\r\n"
     writer.write(f"{head}Last-Event-ID: {heard.marks[-1][0]}\r\n\r\n".encode())
     assert b"resume_timed_out" in await reader.read()
     writer.close()
-    for _ in range(50):
+    for _ in range(100):
         found = outcome(await rig.legs(reading, heard.id))
         if found.status == "failed":
             break

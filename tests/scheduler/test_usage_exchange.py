@@ -121,14 +121,3 @@ def test_a_scheduler_never_forgets_what_it_admitted_and_the_others_learn_of_it(f
         rig.run_for(0.05)
         assert own.used_s(LIMIT) == pytest.approx(57 - after_s - tick / 20, abs=1.1)
     assert other.used_s(LIMIT) == pytest.approx(own.used_s(LIMIT), abs=0.1)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no request waits for another scheduler's count"
-)
-def test_a_burst_at_several_schedulers_takes_only_one_bucket():
-    rig = Rig(schedulers=2, decode=1)
-    rig.run_for(5)
-    first, second = (each.token_buckets for each in rig.schedulers())
-    first.spend(LIMIT, 60_000)
-    assert second.used_s(LIMIT) > 0

@@ -3,7 +3,7 @@
 import asyncio
 import random
 from collections.abc import Callable, Iterable
-from contextlib import suppress
+from hashlib import blake2s
 from typing import Generic, Protocol, TypeVar
 
 from lanternfall.protocol.message import Message
@@ -18,11 +18,17 @@ class Answer(Protocol):
 A = TypeVar("A", bound=Answer)
 
 
+def arbiter_of(key: str, names: Iterable[str]) -> str:
+    """Every scheduler chooses the same name, and still does when any other name comes or goes."""
+    return max(names, key=lambda name: blake2s(f"{key} {name}".encode()).digest(), default="")
+
+
 class Questions(Generic[A]):
     """The open questions whose answers are of one kind."""
 
     def __init__(self, node: Node, kind: type[A]) -> None:
         self._node = node
+        self.silent: set[str] = set()  # Those that have not answered since they let a question's time pass.
         self._open: dict[int, asyncio.Queue[tuple[str, A]]] = {}
         node.handlers[kind] = self._on_answer
 
@@ -41,7 +47,7 @@ class Questions(Generic[A]):
         try:
             for peer in sorted(silent):
                 io.send(peer, question(number))
-            with suppress(TimeoutError):
+            try:
                 async with asyncio.timeout(within_s):
                     while silent:
                         peer, answer = await queue.get()
@@ -49,10 +55,13 @@ class Questions(Generic[A]):
                         silent.discard(peer)
                         if is_enough(answer):
                             break
+            except TimeoutError:
+                self.silent |= silent if within_s else set()
         finally:
             del self._open[number]
         return answers
 
     def _on_answer(self, sender: str, answer: A) -> None:
+        self.silent.discard(sender)
         if queue := self._open.get(answer.question):
             queue.put_nowait((sender, answer))

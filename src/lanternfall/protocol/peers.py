@@ -6,6 +6,7 @@ from msgspec import Meta
 
 from lanternfall.protocol.message import Id, Message, Seconds, TokenCount
 from lanternfall.protocol.residency import Residency
+from lanternfall.protocol.tenants import TokenLimit
 
 MAX_UNFINISHED = 500
 
@@ -37,6 +38,21 @@ class ClaimCompletion(Message, tag="ClaimCompletion"):
 class TellCompletion(Message, tag="TellCompletion"):
     question: Id
     leg: Id | None  # The one whose ending counts. None while the request's first connection is open.
+
+
+class ClaimTokens(Message, tag="ClaimTokens"):
+    """Asks a limit's arbiter whether its bucket has room for a prompt. Amounts are seconds of its refill."""
+
+    question: Id
+    limit: TokenLimit
+    used_s: Seconds  # As far as the sender knows, without that prompt.
+    unclaimed_s: Seconds  # The part of that which no other scheduler may have heard of.
+    asked_s: Seconds
+
+
+class TellTokens(Message, tag="TellTokens"):
+    question: Id
+    wait_s: Seconds  # Until the prompt fits, or 0 if it is granted.
 
 
 class KeepReply(Message, tag="KeepReply"):

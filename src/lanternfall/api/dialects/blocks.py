@@ -122,8 +122,11 @@ class BlockEncoder(ABC):
         return Frame(self._empty_pattern(Text(array("I"), ""), Usage(0, 0, 0)), b"")
 
     def ending(self, finish: Finish, usage: Usage) -> bytes:
-        events = [] if self._blocks else self._begin(Block(0, Kind.TEXT, end=0))
-        return b"".join([*events, *self._last_events(self._blocks[-1], finish, usage)])
+        if self._blocks:
+            return b"".join(self._last_events(self._blocks[-1], finish, usage))
+        events = self._begin(Block(0, Kind.TEXT, end=0)) + self._last_events(self._blocks[-1], finish, usage)
+        self._blocks.clear()  # Pings may be written first, and must not add to that block.
+        return b"".join(events)
 
     def whole(self, reply: WholeReply, usage: Usage) -> bytes:
         finish = reply.finish

@@ -3,7 +3,8 @@
 The first completion counts, and a failure only if nothing ended the request before it.
 
 The record log could say so too, but only at the price of a whole page, and resumes come by the thousand when a
-fleet is in trouble. A scheduler that restarts forgets those endings, together with the counters that had them.
+fleet is in trouble. That scheduler may restart or be gone, so a resume's ending that it allows is then claimed at a
+second one too.
 """
 
 import asyncio
@@ -11,13 +12,14 @@ from collections import OrderedDict
 from collections.abc import Callable
 from contextlib import suppress
 
-from lanternfall.api.peers import Questions
+from lanternfall.api.peers import Questions, arbiter_of
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.peers import ClaimCompletion, TellCompletion
 from lanternfall.records.facts import Fact
 from lanternfall.records.log import is_page_of
 
 _ASK_S = 5.0  # No client waits for the answer, and that scheduler may have been left for being slow.
+_WITNESS_S = 1.0
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.3, 5.0
 _GONE_AFTER_S = 180.0
 _MAX_REMEMBERED = 30_000
@@ -65,24 +67,30 @@ class EndingClaims:
                 while (first := await self._claim(own)) is None:
                     await asyncio.sleep(pause_s)
                     pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
-                return first == own.leg
-        return True
+                if first != own.leg:
+                    return False
+        others = [name for name in self._node.names_of("scheduler") if not is_page_of(own.request.page, name)]
+        answers = await self._ask({arbiter_of(own.request.id, others)}, own, _WITNESS_S)
+        return all(each.leg == own.leg for each in answers.values())
 
     async def _claim(self, own: Fact) -> int | None:
         """An id has only some bits of its scheduler's name, so several schedulers may have to be asked."""
-
-        def claim(number: int) -> ClaimCompletion:
-            return ClaimCompletion(number, own.request.id, own.leg, own.ending != "completed")
-
         me = self._node.io.me.name
         names = {
             name for name in (me, *self._node.names_of("scheduler")) if is_page_of(own.request.page, name)
         }
-        answers = await self._questions.ask(names, claim, _ASK_S)
-        if me in names:
-            answers[me] = self._answer(claim(0))
+        answers = await self._ask(names, own, _ASK_S)
         legs = [answer.leg for answer in answers.values() if answer.leg is not None]
         return min(legs, default=None) if len(legs) == len(names) else None
+
+    async def _ask(self, names: set[str], own: Fact, within_s: float) -> dict[str, TellCompletion]:
+        def claim(number: int) -> ClaimCompletion:
+            return ClaimCompletion(number, own.request.id, own.leg, own.ending != "completed")
+
+        answers = await self._questions.ask(names, claim, within_s)
+        if (me := self._node.io.me.name) in names:
+            answers[me] = self._answer(claim(0))
+        return answers
 
     def _answer(self, claim: ClaimCompletion) -> TellCompletion:
         if any(not each.leg for each in self._running_here(claim.request_id)):

@@ -26,6 +26,7 @@ from lanternfall.api.reply.transcript import Transcript
 from lanternfall.api.resume.resolver import Pace, Resolver
 from lanternfall.api.running import RunningLegs
 from lanternfall.api.tenants.port_usage import PortUsage
+from lanternfall.api.tenants.token_claims import TokenClaims
 from lanternfall.api.tenants.token_limits import TokenLimits
 from lanternfall.api.window import OVERFLOW, overflow
 from lanternfall.native.events import SseEncoder, write_rows
@@ -66,7 +67,7 @@ class OutputProcessor(SweptStreams):
         self.health_headers = b""  # For every 200, while this scheduler is degraded.
         self.patience_header = b""
         self.recent: deque[Outcome] = deque(maxlen=_RECENT_REQUESTS)  # The last to be accepted.
-        self.limits = StreamLimits(scheduler, token_limits, port_usage)
+        self.limits = StreamLimits(scheduler, token_limits, TokenClaims(services.node), port_usage)
         self.running = RunningLegs(services.node, self._running_here, self._open_here)
         self.counter = ReplyCounter(EndingClaims(services.node, self._running_here))
         self._scheduler = scheduler

@@ -4,16 +4,20 @@ import asyncio
 import time
 from collections import defaultdict
 from dataclasses import replace
+from functools import partial
 
 from lanternfall.api import errors
+from lanternfall.api.errors import ApiError
 from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.reply.stages import Stage
 from lanternfall.api.reply.stream import ResponseStream
 from lanternfall.api.tenants.accounts import Account
 from lanternfall.api.tenants.port_usage import PortUsage
-from lanternfall.api.tenants.token_limits import TokenLimits
+from lanternfall.api.tenants.token_claims import TokenClaims
+from lanternfall.api.tenants.token_limits import TokenLimits, taken_elsewhere
 from lanternfall.protocol.interfaces import SchedulerInterface
+from lanternfall.protocol.peers import ClaimTokens
 from lanternfall.protocol.reply import TAKEN_OVER
 from lanternfall.protocol.tokens import TOKEN_BYTES
 from lanternfall.records.facts import Resumes
@@ -31,7 +35,10 @@ class StreamLimits:
     but resumes only beyond twice the limit, or those that swap two schedulers would all wait for each other.
     """
 
-    def __init__(self, scheduler: SchedulerInterface, tokens: TokenLimits, port: PortUsage) -> None:
+    def __init__(
+        self, scheduler: SchedulerInterface, tokens: TokenLimits, claims: TokenClaims, port: PortUsage
+    ) -> None:
+        self._claims = claims
         self._port = port
         self.tokens = tokens
         self._scheduler = scheduler
@@ -51,7 +58,7 @@ class StreamLimits:
         self._count(parsed.account, 1)  # First, or two processes at one port could both take the last place.
         try:
             self._take_room(connection, parsed)
-        except errors.ApiError:
+        except ApiError:
             self._count(parsed.account, -1)
             raise
 
@@ -83,7 +90,7 @@ class StreamLimits:
                 self.tokens.check(
                     limits, sum([len(each.request.tokens) for each in (parsed, *others)]) // TOKEN_BYTES
                 )
-            except errors.ApiError:
+            except ApiError:
                 parsed.account.totals.rate_limited += 1
                 connection.limit_headers = self.tokens.headers(limits)
                 raise
@@ -111,8 +118,17 @@ class StreamLimits:
 
         may_run_unsent = not stream.parsed.streamed or (request.sampling and request.may_resume)
         prompt_tokens = 0 if request.resume else len(request.tokens) // TOKEN_BYTES
+        if prompt_tokens and (claims := self.tokens.claims(self._claims, limits, prompt_tokens)):
+            stream.accept_after(partial(self._confirm, stream, claims))
         self.tokens.open(stream, limits, prompt_tokens, made if may_run_unsent else sent)
         stream.connection.limit_headers = self.tokens.headers(limits)
+
+    async def _confirm(self, stream: ResponseStream, claims: list[ClaimTokens]) -> ApiError | None:
+        for claim in claims:
+            if wait_s := await self._claims.wait_s(claim, stream.parsed.request.give_up_s - time.monotonic()):
+                stream.parsed.account.totals.rate_limited += 1
+                return taken_elsewhere(claim.limit, wait_s)
+        return None
 
     def submit(self, stream: ResponseStream) -> None:
         account, request = stream.parsed.account, stream.parsed.request
@@ -252,7 +268,7 @@ class StreamLimits:
                 problem = (
                     "This key is at its limit of open requests here, and one that was under way came first."
                 )
-                newest.refuse(errors.ApiError(429, "rate_limit_exceeded", problem))
+                newest.refuse(ApiError(429, "rate_limit_exceeded", problem))
                 return True
         return False
 

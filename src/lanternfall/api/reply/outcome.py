@@ -7,6 +7,7 @@ what its event id says.
 import random
 import time
 from collections.abc import Callable
+from math import inf
 from typing import cast
 
 from msgspec.structs import replace
@@ -29,11 +30,15 @@ _MAX_RECORDED_PLANS = 32  # The first, and the newest others.
 PROGRESS_EVERY_MS = 10_000  # Between those, a stream's positions are only noted (see `records.positions`).
 _STUCK_S = 0.5  # While facts cannot be saved, progress is tried again this often.
 _PREDICTION_MARGIN = 2  # A first token may take so many times its predicted time, with nothing wrong.
+_PAUSE_S = 1.5  # A sound pod shows its progress more often than this.
 _MAX_RANK = 10**9 - 1  # So that a rank fits an event id.
 
 
 class Outcome:
     """The leg that one connection is. It holds no prompt, so it may outlive its stream."""
+
+    # Of a reply that is not streamed.
+    made_tokens, token_s, has_all_tokens = 0, -inf, False
 
     def __init__(self, node: Node, records: Records, parsed: ParsedRequest, sent: SseEncoder) -> None:
         request, token = parsed.request, parsed.resume_token
@@ -168,6 +173,9 @@ class Outcome:
     def note_first_token(self, now_s: float) -> None:
         self.first_token_s, self._first_token_ms = now_s, self._ms(now_s)
 
+    def note_made(self, tokens: int, now_s: float, *, is_last: bool) -> None:
+        self.made_tokens, self.token_s, self.has_all_tokens = self.made_tokens + tokens, now_s, is_last
+
     def adopt(self, attempt: int, branch: int, outline: Outline) -> None:
         """Goes on with another leg's attempt."""
         if outline != self.outline or self.plans:
@@ -279,9 +287,19 @@ class Outcome:
         ready_s = request.deadline_s - request.allowed_s
         if self.plans and not self.leg.leg:
             ready_s = self.plans[0][0] + _PREDICTION_MARGIN * self.plans[0][1].predicted_s
-        if not self._is_streamed:
-            ready_s += request.max_tokens * self._node.config.fleet.objectives.tpot_s
+        tpot_s = self._node.config.fleet.objectives.tpot_s
+        if not self._is_streamed and self._was_keeping_pace(tpot_s):
+            ready_s += request.max_tokens * tpot_s
         return ready_s > request.give_up_s
+
+    def _was_keeping_pace(self, tpot_s: float) -> bool:
+        """Whether its pod had finished, or was making tokens at over half the promised pace as time ran out."""
+        request = self._request
+        worked_s = max(self.token_s, request.worked_s)
+        if not (made_tokens := max(self.made_tokens, request.estimated_tokens)):
+            return request.give_up_s < worked_s + _PAUSE_S + 2 * tpot_s
+        paced_s = min(self.first_token_s + 2 * made_tokens * tpot_s, worked_s + 2 * tpot_s)
+        return self.has_all_tokens or request.give_up_s < paced_s + _PAUSE_S
 
     def record_end(self, *, is_refused: bool) -> None:
         """A leg that was never recorded has sent no token, so its hang-up needs no record."""

@@ -42,6 +42,8 @@ log = logging.getLogger(__name__)
 
 _RETRANSMITTED_BY_S, _ACKNOWLEDGED_POLL_S = 0.5, 0.01
 OPEN_WAIT_S = 5.0  # For the open to be saved. The request is then refused.
+_SAVED_BY_S = 0.5  # A deadline that passes sooner than this after the open was too short for any record.
+_NOT_SAVED = replace(UNRECORDED, move_to=ANY_OTHER)
 _ERROR_WAIT_S = 1.0  # For a failure to be saved. Its client is then told anyway.
 _SUGGEST_MOVING_S = 1.5  # If this scheduler can save nothing for so long, another may do better.
 _TIMER_WITHIN_S = 1.0  # Nearly every wait for the record is over long before its limit, and needs no timer.
@@ -71,6 +73,9 @@ class ResponseStream:
     natively. Everything else (the first token, an ending, stop strings, part of a character, a reply that is not
     streamed, a slow reader) goes by way of the source.
     """
+
+    _is_unconfirmed = False
+    _granted: Resumes | None = None  # Meanwhile.
 
     def __init__(
         self,
@@ -161,7 +166,24 @@ class ResponseStream:
 
     def grant(self, resumes: Resumes) -> None:
         """Accepts a new request, once its open is saved."""
-        self._together(Stage.SAVING_OPEN, partial(self._save_open, resumes))
+        if self._is_unconfirmed:
+            self._granted = resumes
+        else:
+            self._together(Stage.SAVING_OPEN, partial(self._save_open, resumes))
+
+    def accept_after(self, confirm: Callable[[], Awaitable[ApiError | None]]) -> None:
+        """Its grant will wait for that job, which may return a refusal."""
+
+        async def wait() -> None:
+            if refusal := await confirm():
+                self.refuse(refusal)
+                return
+            self._is_unconfirmed = False
+            if self._granted is not None:
+                self.grant(self._granted)
+
+        self._is_unconfirmed = True
+        self.start(wait())
 
     def accept_resume(self, resumes: Resumes, *, is_latest: bool) -> None:
         self.outcome.open(resumes, is_latest=is_latest)
@@ -242,6 +264,8 @@ class ResponseStream:
             self.hold()
             self.start(self._release_after(self._vet))
         self.stall_watch.token_s = now_s
+        if not self.parsed.streamed:
+            self.outcome.note_made(len(tokens), now_s, is_last=bool(source.end))
         self.outcome.keeps_branch &= not tokens
         if source.end and (self.parsed.is_resumable or self.parsed.repeats_reply):
             reply = self._owner.reply_so_far(self)
@@ -352,6 +376,16 @@ class ResponseStream:
     def may_be_padded(self) -> bool:
         return self._open_record is not None and self._open_record.is_saved
 
+    def _has_been_unsaved_for(self, seconds: float) -> bool:
+        """Whether a reply with no events, which runs ahead of its open, has waited that long for it."""
+        is_unsaved = self._open_record is not None and not self._open_record.is_saved
+        return is_unsaved and time.monotonic() > self.accepted_s + seconds
+
+    def fail_if_unsaved(self) -> bool:
+        if is_overdue := self._has_been_unsaved_for(OPEN_WAIT_S):
+            self.fail(replace(_NOT_SAVED))
+        return is_overdue
+
     def pad(self) -> None:
         self.connection.pad(self.parsed.request.id, self._reply_headers())
 
@@ -363,6 +397,8 @@ class ResponseStream:
         self._send_error(error)
 
     def fail(self, error: ApiError, ending: Ending = "failed") -> None:
+        if error.code == DEADLINE.code and self._has_been_unsaved_for(_SAVED_BY_S):
+            error = replace(_NOT_SAVED)
         # A resume must know that the reply has ended. None is served once it has timed out, so that need not wait.
         is_resumable = self.stage is Stage.OPEN and self.parsed.is_resumable and self.outcome.is_recorded
         if self.stage is Stage.SAVING_OPEN and ending == "failed":
@@ -490,12 +526,12 @@ class ResponseStream:
         if not (ending := self.source.ending(self.sse_encoder.position)):
             return
         event, finish = ending
-        if finish.is_told:
+        if is_held_back := finish.is_told and not self.parsed.dialect.has_blocks:
             self.writer.hold_back()
         last = self._event(event, self.source.end) if event else b""
         usage = self.outcome.usage(self.sse_encoder.position, self.source.reasoning_tokens)
         rest = self._encoder.ending(finish, usage)
-        if finish.is_told:
+        if is_held_back:
             last, rest = b"", last + rest
         self._complete(finish.reason, partial(self.writer.end, rest), last, may_linger=not finish.is_told)
 
@@ -568,7 +604,7 @@ class ResponseStream:
         if self.closed:
             self.stop_holding(DEADLINE)
         else:
-            self.refuse(replace(UNRECORDED, move_to=ANY_OTHER))
+            self.refuse(replace(_NOT_SAVED))
 
     def _stop_waiting(self) -> None:
         if self._wait:
@@ -586,7 +622,7 @@ class ResponseStream:
 
     def check_held_ending(self, now_s: float) -> None:
         """Silence would send its client elsewhere."""
-        if not self._wait:
+        if not self._wait or (not self._wait.is_saved and self.fail_if_unsaved()):
             return
         self.sse_encoder.check_s = now_s + self.parsed.request.heartbeat_s / 2
         self.time_wait(now_s)

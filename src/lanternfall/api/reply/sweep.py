@@ -99,6 +99,8 @@ def _check(stream: ResponseStream, now_s: float) -> None:
             stream.time_wait(now_s)
     elif parsed.has_events and not connection.congested:
         stream.writer.send_keep_alive(now_s)
+    elif stream.fail_if_unsaved():
+        return
     elif connection.is_unheard:
         stream.check_path()
     elif is_proxy_waiting and stream.may_be_padded and not connection.congested:

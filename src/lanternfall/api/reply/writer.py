@@ -50,7 +50,7 @@ class EventWriter:
         self._preamble = b""  # What must be written together with the next event.
         self._written: tuple[int, int, int, bytes] | None = None  # As of `hold_back`.
         self._encoder: Encoder | None = None  # While it may be asked for a ping.
-        self._source_mark, self._has_ended = "", False
+        self._source_mark, self._end = "", GOES_ON  # As of the last event.
         self._quiet = -1, 0.0  # At which position, and since when.
         token = parsed.resume_token
         position, digest = (token.position, token.digest) if token else (0, 0)
@@ -83,7 +83,7 @@ class EventWriter:
 
     def event(self, frame: Frame, tokens: "array[int]", end: int) -> bytes:
         """Returns the event's bytes. From now on its tokens count as sent."""
-        self.sse_encoder.transport, self._has_ended = None, end != GOES_ON
+        self.sse_encoder.transport, self._end = None, end
         self.sse_encoder.pattern = self._id_line + frame.pattern
         before, self._preamble = self._preamble + (frame.before and self._numbered(frame.before)), b""
         return before + self.sse_encoder.event(tokens, frame.filling, end, time.monotonic())
@@ -130,8 +130,8 @@ class EventWriter:
         self._response.begin_events(parsed.request.id, headers, opening)
 
     def send_keep_alive(self, now_s: float) -> None:
-        self.sse_encoder.written_s = now_s
-        if ping := self._ping_if_due(now_s):
+        ping, self.sse_encoder.written_s = self._ping_if_due(now_s), now_s
+        if ping:
             self._connection.send(ping)
             return
         self._connection.send(KEEP_ALIVE)
@@ -143,14 +143,15 @@ class EventWriter:
         """Its id stands for the same place in the reply as the last one did."""
         position, encoder = self.sse_encoder.position, self._encoder
         if position != self._quiet[0]:
-            self._quiet = position, now_s
-        is_due = now_s > self._quiet[1] + PING_S and not (self._written or self._has_ended)
+            self._quiet = position, self.sse_encoder.written_s
+        # The next keep-alive would be too late.
+        is_due = now_s + self._parsed.request.heartbeat_s > self._quiet[1] + PING_S
         if not (is_due and encoder and (frame := encoder.ping())):
             return b""
         self._quiet = position, now_s
         if self._stem:
             self.sign(self._stem, self._source_mark, encoder.mark)
-        return self.event(frame, array("I"), GOES_ON)
+        return self.event(frame, array("I"), self._end)
 
     def end(self, last_events: bytes) -> None:
         self._response.end_events(self._preamble + self._numbered(last_events))

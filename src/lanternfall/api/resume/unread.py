@@ -17,6 +17,7 @@ from lanternfall.records.outcome import outcome
 
 _MAX_AT_ONCE = 20_000
 _PACE_S = 0.5  # Between two records of one request.
+_PAUSES_S = (0, 1, 2, 4, 8, 15)
 _VIEW_CPU_S = 0.0005
 
 
@@ -61,8 +62,12 @@ class UnreadResumes:
     async def _record(self, account: Account, request: RequestRef, at_ms: int) -> None:
         """Only the request's other facts have its model and its prompt's length."""
         records = self._services.records
-        facts = (await records.views.view(request, bool)).facts
-        account.quota.cpu.charge(time.monotonic(), _VIEW_CPU_S + reading_cpu_s(facts))
+        for pause_s in _PAUSES_S:  # The records may be out of reach for a while.
+            await asyncio.sleep(pause_s)
+            facts = (await records.views.view(request, bool)).facts
+            account.quota.cpu.charge(time.monotonic(), _VIEW_CPU_S + reading_cpu_s(facts))
+            if facts:
+                break
         if not facts or facts[0].resumes is Resumes.NEVER:
             return
         if (found := outcome(facts)).status in ("completed", "failed"):

@@ -10,6 +10,8 @@ from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 
 from lanternfall.api.errors import ApiError
+from lanternfall.api.tenants.token_claims import TokenClaims
+from lanternfall.protocol.peers import ClaimTokens
 from lanternfall.protocol.tenants import TokenLimit
 from lanternfall.scheduler.admission.token_buckets import BUCKET_S, TokenBuckets
 
@@ -40,6 +42,11 @@ class TokenLimits:
             left = self._remaining(limit)
             problem = f"{_rule_of(limit)}. It has {left} left, and this prompt has {prompt_tokens}."
             raise ApiError(429, "rate_limit_exceeded", problem, retry_after_s=wait_s)
+
+    def claims(self, claims: TokenClaims, limits: list[TokenLimit], prompt_tokens: int) -> list[ClaimTokens]:
+        """Returns those that a prompt needs. Call it before that is charged."""
+        needed = [claims.needed(limit, self._buckets.used_s(limit), prompt_tokens) for limit in limits]
+        return [each for each in needed if each]
 
     def headers(self, limits: list[TokenLimit]) -> bytes:
         """Describes whichever limit has the fewest tokens left."""
@@ -91,6 +98,11 @@ class TokenLimits:
 
     def _remaining(self, limit: TokenLimit) -> int:
         return max(round(limit[2] * (1 - self._buckets.used_s(limit) / BUCKET_S) - 0.499), 0)
+
+
+def taken_elsewhere(limit: TokenLimit, wait_s: float) -> ApiError:
+    problem = f"{_rule_of(limit)}. Its other requests have just taken what this prompt needs."
+    return ApiError(429, "rate_limit_exceeded", problem, retry_after_s=wait_s)
 
 
 def _rule_of(limit: TokenLimit) -> str:
