@@ -1085,6 +1085,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A blocking resume with no deadline could not wait for its turn](bugs/bug-a-resume-with-no-deadline-could-not-wait.md)
 - [A resumed unstreamed call counted twice against its tenant's tokens a minute](bugs/bug-a-resumed-call-counted-twice-against-its-limit.md)
 - [A resumed reply ran past its stop](bugs/bug-a-resumed-reply-ran-past-its-stop.md)
+- [A resumed, unstreamed tool call lost its cache hit](bugs/bug-a-resumed-tool-call-lost-its-hit.md)
 - [A retired trio's later requests were in no hole](bugs/bug-a-retired-trios-requests-were-in-no-hole.md)
 - [A roll left a store node unrolled after a few brief pauses](bugs/bug-a-roll-gives-up-on-the-store.md)
 - [A rollback forgot that a trio had stopped](bugs/bug-a-rollback-forgot-that-a-trio-had-stopped.md)

@@ -14,7 +14,9 @@ Two more things shut it out beside ten or twenty. Throttling counted only prompt
 
 **Why the rest is given up.** Replies that turn out far longer than their tenant's earlier ones can grow into that room. Reserving all of `max_tokens` was tried. It passes that test, but two idle racks then accepted 18 of 200 ordinary chats that allowed 32,000 tokens, where they accept all. That refuses far more than the bug does. To take memory back would end accepted streams on engines that cannot repeat them.
 
-A tester also saw a light tenant refused after two of three flooded pods died. In simulation the flood had 294 accepted streams, and the last pod had room for 116. Recoveries go before every new request, as promised, and take the kept room too, so the light tenant was refused for 30 s, and up to 80 s on other fleets. That is open, and no fix has been tried: any room that is kept from recoveries delays accepted streams.
+A tester also saw a light tenant refused after two of three flooded pods died. In simulation the flood had 294 accepted streams, and the last pod had room for 116. Recoveries go before every new request, as promised, and take the kept room too, so the light tenant was refused for 30 s, and up to 80 s on other fleets. Any room that is kept from them would put new work before a recovery, so no fix can keep that promise.
+
+Growth cannot be fixed under it either. Until its replies outgrow their usual length, such a flood looks the same as the 200 ordinary chats, so it must be accepted as they are. Pausing its streams then frees no memory, and moving them needs the room that is lacking. Only giving one up frees any, and that makes it a recovery, which goes before the light tenant.
 
 **Test.** `tests/scheduler/test_floods.py`. The ones about replies that turn out longer, and about lost pods, are expected to fail.
 

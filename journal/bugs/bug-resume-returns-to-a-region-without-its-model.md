@@ -14,6 +14,8 @@ A model that tested this fix found that a call through the front still timed out
 
 **What is given up.** Failing `/health` would also move a client that knows only one balancer's URL. But a scheduler cannot tell a cut from the loss of the other region. The last living region would then leave its balancer, with all its models, for the sake of one stream. That was built, and simulated with two regions and a deadline of 100 s. After a cut the stream completed. After the other region's death, the living one failed `/health` for 84 s, where it now never does. So it was left out, and such a client needs a URL for each region.
 
+A health check for each model would not have that cost, but a balancer could use it only by reading each body and keeping a pool for each model. Answering such a resume with `503` does not help either, since a balancer that prefers the near region retries inside it.
+
 **Test.** `tests/scheduler/test_open_refusals.py::test_it_tells_a_stream_of_another_model_which_region_to_try`. Its case of a client that takes no hint is expected to fail. For the front, `tests/api/test_front.py::test_a_reply_that_is_broken_off_goes_to_the_region_that_was_named`.
 
 **Cost.** A client may probe a region that is really gone.

@@ -10,6 +10,8 @@ from lanternfall.protocol.serving import Cancel
 from lanternfall_lab.fuzz.api.clients import Client, Habit
 from lanternfall_lab.fuzz.api.world import World
 from tests.api.test_across_regions import final, read, world_of
+from tests.engine.vllm.test_continuing import CALLS, NONE, Reader, run
+from tests.engine.vllm.test_kept_attempts import hang_up
 
 
 @pytest.mark.parametrize("reply_tokens", [1, 100])
@@ -47,3 +49,22 @@ def test_it_is_told_and_billed_that_attempts_hit(reply_tokens):
     assert [step["event"] for step in answer["timeline"]].count("moved") == 0
     assert answer["usage"]["prompt_tokens_details"]["cached_tokens"] == 3840
     assert (answer["transport"], answer["usage"]) == ("reuse", client.usage)
+
+
+@pytest.mark.parametrize("scheduler", [0, 1])
+def test_so_is_an_unstreamed_tool_call_whose_engine_gives_its_hit_only_at_the_end(scheduler):
+    body = CALLS | {"messages": [{"role": "user", "content": "word " * 600}], "stream": False}
+    whole = {"X-Resumable-Whole": 1}
+
+    async def story(world):
+        for _ in range(2):
+            await (warm := Reader(world, body, **whole)).task
+        hit = warm.events[-1]["usage"]["prompt_tokens_details"]
+        left = await hang_up(world, body, **whole)
+        latest = {"Last-Event-ID": left.event_ids[-1], "X-Is-Latest": 1}
+        await (resumed := Reader(world, body, scheduler, **whole, **latest)).task
+        await asyncio.sleep(40)
+        assert hit["cached_tokens"] and resumed.events[-1]["usage"]["prompt_tokens_details"] == hit
+        assert (await resumed.look_up())["usage"]["prompt_tokens_details"] == hit
+
+    run(story, NONE)

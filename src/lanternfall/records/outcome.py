@@ -203,12 +203,14 @@ def cache_hit(deciding: Fact, legs: tuple[Fact, ...]) -> int | None:
         plan for leg in legs for plan in leg.plans if plan.predicted_s is not None and plan.at_ms <= made_ms
     ]
     is_traced = not legs[0].leg and not all(leg.start_position for leg in legs[1:])
-    if not (is_traced and plans) or any(plan.estimated for plan in plans):
+    if not (is_traced and plans):
         return None
     # Any other plan's hit only caps that of the one that made it, so it need not have come true.
     own = [(plan.number, plan.decode_pod) for plan in maker.plans if plan.at_ms <= made_ms][-1:]
     *others, last = sorted(plans, key=lambda plan: (plan.number, plan.decode_pod) in own)
-    hit = confirmed_hit(last, legs) if last.awaits_prefix else last.cached_tokens or 0
+    if any(plan.estimated for plan in others):
+        return None
+    hit = confirmed_hit(last, legs) if last.awaits_prefix or last.estimated else last.cached_tokens or 0
     return None if hit is None else min([hit, *(plan.cached_tokens or 0 for plan in others)])
 
 

@@ -305,6 +305,8 @@ class OutputProcessor(SweptStreams):
         """An unknown hit changes nothing, since a resume's usage never takes the hit of its own placement."""
         if (stream := request.client) and cached_tokens is not None:
             stream.outcome.note_cache_hit(cached_tokens)
+            if resolver := self._resolvers.get(stream):
+                resolver.on_measured()
             stream.renew_id()
             if stream.outcome.first_token_s and stream.accepted:
                 self.counter.count_cache_hit(stream)

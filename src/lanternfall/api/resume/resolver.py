@@ -130,6 +130,7 @@ class Resolver:
         # What has taken the stream out of the core: an error, or None for an attempt that has stopped.
         self._setbacks: asyncio.Queue[ApiError | None] = asyncio.Queue()
         self._timeout: asyncio.Timeout | None = None
+        self._facts_for_hit: list[Fact] | None = None
 
     def begin(self, engines_repeat_themselves: bool) -> None:
         stream, token = self._stream, self._token
@@ -368,13 +369,19 @@ class Resolver:
 
         Only a complete view will do, which takes longer than most in a region that is far from the store's leader.
         """
-        outcome = self._stream.outcome
         with suppress(TimeoutError):
             async with asyncio.timeout(min(2 * self._longest_view_s(), self._left_s / 2)):
                 view = await self._services.records.views.view(self._token.signed_id)
             self._stream.parsed.account.quota.cpu.charge(time.monotonic(), reading_cpu_s(view.facts))
             if view.is_complete:
-                outcome.cached_tokens = rules.settled_hit(view.facts, outcome.so_far())
+                self._facts_for_hit = view.facts
+                self.on_measured()
+
+    def on_measured(self) -> None:
+        """An engine gives the hit of a reply that is not streamed only at its end."""
+        outcome = self._stream.outcome
+        if outcome.cached_tokens is None and self._facts_for_hit is not None:
+            outcome.cached_tokens = rules.settled_hit(self._facts_for_hit, outcome.so_far())
 
     async def _finish_if_slow(self) -> None:
         await asyncio.sleep(_FIRST_TOKEN_S)
