@@ -1039,6 +1039,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A crowd of long offers pushed each other out](bugs/bug-a-crowd-of-long-offers-pushed-each-other-out.md)
 - [A cut tool call passed as whole if its markers could not be read](bugs/bug-a-cut-call-with-unread-markers-passed-as-whole.md)
 - [A request in a cut-off region was called expired](bugs/bug-a-cut-off-request-was-called-expired.md)
+- [`drain` exited with 0 though a pod's streams had no room elsewhere](bugs/bug-a-drain-overlooked-streams-with-no-room.md)
 - [kubectl drain took a pool's last engine](bugs/bug-a-drain-took-every-engine.md)
 - [A dropped or closed trio saved requests that were in no hole](bugs/bug-a-dropped-trio-saved-in-no-hole.md)
 - [One stream from abroad made its scheduler ping every scheduler of that region](bugs/bug-a-far-stream-pings-every-far-scheduler.md)

@@ -1,4 +1,4 @@
-"""Where each reply stands in a stream with several prompts. Each is a request of its own, with its own event ids."""
+"""Where each reply stands in a stream with several prompts. Each is a request, with its own event ids."""
 
 import json
 
