@@ -48,6 +48,26 @@ def test_changing_the_number_of_schedulers_leaves_no_gap(counts):
         assert is_covered_since(rig, began_ms)
 
 
+@pytest.mark.parametrize("is_removed_early", [False, True])
+def test_a_regrouping_without_the_store_leaves_a_gap_only_if_a_node_is_removed_before_it_is_back(
+    is_removed_early,
+):
+    with running() as rig:
+        began_ms, rig.cut_off = rig.now_ms(), {STORE}
+        rig.fleet = replace(LAPTOP, regions=(replace(LAPTOP.regions[0], schedulers=1), *LAPTOP.regions[1:]))
+        rig.start(GATE.replace("gate-0", "gate-1"))
+        rig.kill(GATE)
+        stop(rig, FIRST, *[SECOND] * is_removed_early)
+        for name in FIRST, GATE:
+            rig.start(name)
+        rig.wait(5.0)
+        rig.cut_off = set()
+        rig.wait(8.0)
+        stop(rig, *[SECOND] * (not is_removed_early))
+        rig.wait(20.0)
+        assert is_covered_since(rig, began_ms) != is_removed_early
+
+
 @pytest.mark.parametrize("was_killed", [False, True])
 def test_a_region_that_returns_on_new_disks_leaves_no_gap(was_killed):
     with running() as rig:
