@@ -1073,6 +1073,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A recount left out long requests, and read the whole log](bugs/bug-a-recount-drops-long-requests.md)
 - [A recount tried every file in cold storage](bugs/bug-a-recount-tries-all-of-cold-storage.md)
 - [A restore succeeded though its bucket refused the latest keys](bugs/bug-a-refused-restore-succeeds.md)
+- [A regrouping without the store left a gap in the marks](bugs/bug-a-regrouping-left-a-gap.md)
 - [A relayed status lengthened a stream's pause](bugs/bug-a-relayed-status-lengthened-a-pause.md)
 - [A reply broke its schema, and completed as good](bugs/bug-a-reply-broke-its-schema.md)
 - [A reply did not wait for the only pod with the plugin to restart](bugs/bug-a-reply-did-not-wait-for-the-plugins-pod.md)
@@ -1113,6 +1114,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A disk that had lost its file of tenants restored with no error](bugs/bug-an-emptied-table-passed-for-unwritten.md)
 - [An engine's first grammar decided which schemas were enforced](bugs/bug-an-engines-first-grammar-decided-what-was-enforced.md)
 - [An export of usage paid for everyone's streams](bugs/bug-an-export-paid-for-everyones-streams.md)
+- [One old backup with no manifest failed a sound restore](bugs/bug-an-old-backup-without-a-manifest-failed-a-restore.md)
 - [An unstreamed call that could not be recorded got `504`](bugs/bug-an-unrecorded-call-got-504.md)
 - [An upgrade could leave a hole from 1969](bugs/bug-an-upgrade-could-leave-a-hole-from-1969.md)
 - [The example for Azure's prices could print that of Windows](bugs/bug-azure-price-is-that-of-windows.md)

@@ -6,8 +6,17 @@
 
 **Cause.** A table with no readable record was taken for one that had never been written.
 
-**Fix.** If no disk has a record of a table, and one's own archive does, the restore exits with 1 and says to check the keys.
+**Fix.** On a store of one node, each write to a tenant or to the settings is followed by a note of its revision in the usage table, before it is confirmed (`cluster/store/witness.py`). A disk whose key is older than its note is refused by the node, and fails a restore unless another source has that write. It now takes the loss of two files, in two tables. On a disk of 0.4.0, which has no notes, the restore fails if a table is empty and the disk's own archive has writes to it.
 
-**Test.** `tests/cluster/store/test_emptied_tables.py`.
+**Test.** `tests/cluster/store/archive/test_lost_revocations.py` and `tests/cluster/store/test_emptied_tables.py`.
 
-**Left open.** A disk that loses only the last of several files, or a table's first writes before any is archived, still passes. One old backup with no manifest fails a restore whose other sources are sound, and the error now says to leave it out.
+**Cost.** On a lone store, such a write takes one more read and one more write, and the usage table gains a key for each tenant. A store of three or five pays nothing, since its Raft log shows the loss.
+
+**What failed.**
+
+| Option | Why not |
+|---|---|
+| Compare the disk with its own archive | It misses a table's last minute, unless the whole table is gone. It stays for older disks |
+| Read NATS's `index.db` | Not built. NATS writes it every two minutes and at an orderly stop, so a crash leaves none that is recent |
+| One note for each table, with its last revision | Built first. It misses a lost file that is not the last |
+| Keep the notes in `members` | The `publish` of 0.4.0 waits for ever if that table has a key that is no member's |

@@ -139,10 +139,8 @@ def _doubt_about_keys(table: "Restored") -> str:
     if table.gaps:
         return f"no source has a readable copy of some {writes}"
     if table.open_ended:
-        return (
-            f"{table.open_ended[0]} lacks its manifest or that table's files, and may have lost its last {writes}. "
-            "If another source is surely later, leave that one out"
-        )
+        source = table.open_ended[0]
+        return f"{source} lacks its manifest or that table's files, and may have lost its last {writes}"
     return ""
 
 

@@ -16,7 +16,7 @@ import psutil
 from lanternfall.cluster.manifest import read_manifest
 from lanternfall.cluster.store.archive.parquet import read_messages
 from lanternfall.cluster.store.archive.shelf import FOLDER
-from lanternfall.cluster.store.disk import data_folders
+from lanternfall.cluster.store.disk import data_folders, is_sealed
 from lanternfall.cluster.store.peers import ask_status
 from lanternfall_lab.emulation.events import Partition
 from lanternfall_lab.emulation.live_cluster import Cluster
@@ -25,6 +25,7 @@ from tools.audit.store.history import History, marks_in
 
 _DAY_S = 86_400
 _LANTERNFALL = sys.executable, "-m", "lanternfall"
+_LACKS_KEYS = "no source has a readable copy of some writes"
 _RESTORE_S = 15.0  # For so long the operator keeps the nodes stopped.
 
 
@@ -235,8 +236,9 @@ class Faults:
         folders = [each for disk in sources.iterdir() for each in (*data_folders(disk), *disk.glob(FOLDER))]
         command = [*_LANTERNFALL, "store", "restore", f"--state={self.disks[0]}", "--from"]
         done = subprocess.run([*command, *folders], capture_output=True, text=True)
-        # Disks that were destroyed leave gaps. The operator starts the store anyway, and the verdict judges it.
-        if done.returncode and "all else was restored" not in done.stderr:
+        # If every disk is blank or half made, no source may have some keys. The verdict then judges the new store.
+        is_excused = _LACKS_KEYS in done.stderr and not any(map(is_sealed, sources.iterdir()))
+        if done.returncode and not is_excused:
             raise RuntimeError(done.stderr)
 
     def _spoil_a_file(self, node: int, act: str, for_s: float) -> None:

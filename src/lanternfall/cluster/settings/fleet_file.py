@@ -32,10 +32,12 @@ from lanternfall.cluster.settings.order import (
     with_tenant_ids,
 )
 from lanternfall.cluster.settings.publish import MAX_PUBLISHED_BYTES
+from lanternfall.cluster.store.witness import WitnessedTable
 from lanternfall.config.catalog import catalog_of, founded, redefined_models, with_history
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.settings import FileVersion, Settings, digest, models_agree
+from lanternfall.runtime.node import CONTROL_TABLE
 from lanternfall.runtime.process import read_if_present, write_atomically
 from lanternfall.runtime.store import StoreAway, Table
 
@@ -204,4 +206,6 @@ def publish_when_possible(file: FleetFile, setup: Setup, region: str) -> bytes:
     connection = StoreAccess(setup.layout.stores_from(region), setup.secret, setup.tls).connection(
         setup.layout.fleet.stores
     )
-    return msgspec.msgpack.encode(asyncio.run(retry_in_store(connection, file.publish, math.inf)))
+    table = WitnessedTable(connection, CONTROL_TABLE)
+    settings = asyncio.run(retry_in_store(connection, lambda _: file.publish(table), math.inf))
+    return msgspec.msgpack.encode(settings)

@@ -46,6 +46,7 @@ from lanternfall.cluster.settings.order import (
     with_tenant_ids,
 )
 from lanternfall.cluster.store.replicas import MAX_MESSAGE_BYTES
+from lanternfall.cluster.store.witness import WitnessedTable
 from lanternfall.cluster.tenants.conflicts import check_against_commands
 from lanternfall.config.catalog import catalog_of, founded, meaning_digest, redefined_models, succeeding
 from lanternfall.config.errors import InputError, NotDone
@@ -198,7 +199,8 @@ class _Publisher:
             bootstrap = replace(wanted, serial=settings.serial)
             if not await self._put(table, BOOTSTRAP_KEY, bootstrap, stored_bootstrap.revision):
                 return None
-        is_written = await self._put(table, SETTINGS_KEY, settings, stored_settings.revision)
+        witnessed = WitnessedTable(table.connection, table.name)
+        is_written = await self._put(witnessed, SETTINGS_KEY, settings, stored_settings.revision)
         return publication if is_written else None
 
     async def _kept_in_place_of(self, stored: BootstrapConfig, members: Sequence[Member]) -> bytes:

@@ -9,4 +9,6 @@ disk goes through `learning`, and `merging` saves what only such a disk has. Dat
 `server` is NATS itself, and `streams` lists what it holds. It is ended by `watchdog` when the disk refuses a write,
 and by `keeper` when its `lookout` sees one lost. `pacer` holds its routes to a `quota`, and `monitor` answers
 for its health. The keeper also drops a deposed leader's `tails`, and bounds a slow disk's `backlog`.
+
+A lone node has no peer to be compared with, so `lone_disk` checks it against its archive and its `witness`.
 """

@@ -28,6 +28,7 @@ from lanternfall.cluster.store.server import RestrictedServer, StoreSite, privat
 from lanternfall.cluster.store.sources import DiskSource
 from lanternfall.cluster.store.streams import stream_configs
 from lanternfall.cluster.store.survey import first_of
+from lanternfall.cluster.store.witness import lost_writes
 from lanternfall.config.errors import InputError
 from lanternfall.protocol.node import StoreEntry
 from lanternfall.records.checkpoint import checkpoint_in, checkpoint_key
@@ -48,13 +49,16 @@ def require_whole_streams(root: Path) -> None:
     folders = {folder.name: folder for folder in disk.streams_in(root)}
     for config in stream_configs():
         folder = folders.get(name := config["name"])
-        if folder and disk.read_config(folder):
+        lost = lost_writes(folders, name)
+        if folder and (stored := disk.read_config(folder)):
             is_whole = not (is_table(config) and _has_lost_keys(folder, manifest.get(name, Expected({}, 0))))
+            # A restore numbers its tables anew, and has reported what it lacked.
+            is_whole &= max(lost, default=0) < origin_of(msgspec.json.decode(stored))
         else:  # NATS would leave it out, and its first writer would make it anew.
-            is_whole = name not in manifest and not (folder and any(disk.records_of(folder)))
+            is_whole = not (name in manifest or lost or (folder and any(disk.records_of(folder))))
         if not is_whole and name != MEMBERS_TABLE:  # Nodes list themselves again.
             raise InputError(
-                f"{root} has lost part of `{name}`, which its files or its archive still have; "
+                f"{root} has lost part of `{name}`, as its other files show; "
                 "move it away, and give it to `lanternfall store restore`"
             )
 

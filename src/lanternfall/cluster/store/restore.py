@@ -141,6 +141,11 @@ class Merge:
             self._warn(f"{lack}, so it begins empty")  # A node copies its streams in no particular order.
             configs[CONTROL_TABLE] = table_config(CONTROL_TABLE)
             streams.append(CONTROL_TABLE)
+        if TENANTS_TABLE not in configs and self._end(TENANTS_TABLE):  # A disk has lost its whole folder.
+            configs[TENANTS_TABLE] = table_config(TENANTS_TABLE) | {
+                "first_seq": origin_of(configs[CONTROL_TABLE])
+            }
+            streams.append(TENANTS_TABLE)
         founded = configs[CONTROL_TABLE]  # A stream's numbers begin at the microsecond of its making.
         results = [self._merge_table(name, configs[name]) for name in streams if is_table(configs[name])]
         logs = {name: config for name, config in configs.items() if not is_table(config)}
@@ -252,7 +257,9 @@ class Merge:
         for source, copy in named:
             own = [each for each, _ in disks if Path(source.label).is_relative_to(each.root)]
             if copy.may_lack_its_end and not own:
-                labels.append(source.label)
+                sound = (each for each, its_copy in named if not its_copy.may_lack_its_end)
+                if not any(_is_later(each, source) for each in sound):
+                    labels.append(source.label)
             elif copy.messages and not any(on_disk.messages for _, on_disk in disks):
                 labels += [each.label for each in own if not each.is_half_made]
         return labels
@@ -350,6 +357,14 @@ class Merge:
     def _checkpoint(self, stream: str) -> Checkpoint | None:
         subjects = {stream_name(n): f"{USAGE_TABLE}.{checkpoint_key(n)}" for n in range(PARTITIONS)}
         return checkpoint_in(key.body) if (key := self._keys.get(subjects.get(stream, ""))) else None
+
+
+def _is_later(source: Source, other: Source) -> bool:
+    """Leases are renewed in `control` all the time, so each backup to a place adds a file to that table."""
+    if isinstance(source, DiskSource) and source.is_half_made:
+        return False
+    is_level = all(source.end(stream) >= other.end(stream) for stream in other.streams())
+    return is_level and source.end(CONTROL_TABLE) > other.end(CONTROL_TABLE)
 
 
 def _lives_at(key: Message, at_ns: int) -> bool:

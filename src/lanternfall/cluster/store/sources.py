@@ -21,6 +21,7 @@ from lanternfall.cluster.store.archive.places import Place, directory_in, open_p
 from lanternfall.cluster.store.archive.ranges import Range, Ranges, merged, without
 from lanternfall.cluster.store.archive.shelf import Kind, Span
 from lanternfall.cluster.store.read_ahead import read_ahead
+from lanternfall.cluster.store.witness import lost_writes
 from lanternfall.config.errors import InputError
 from lanternfall.runtime.archive import NO_LIMIT, Message, origin_of
 from lanternfall.runtime.node import CONTROL_TABLE
@@ -324,7 +325,7 @@ class DiskSource:
         return [g for g, of in disk.groups_in(self._data.parent, self._data.name).items() if of == stream]
 
     def _survey(self, stream: str) -> tuple[int, Ranges]:
-        """Returns the last number in the stream's files, and those that may have been in their damaged parts."""
+        """Returns the last number that the stream's files had, and those that they may have lost."""
         last, damaged, is_after_damage = 0, [], False
         for path in self._blocks(stream):
             content, end = memoryview(path.read_bytes()), 0
@@ -338,7 +339,9 @@ class DiskSource:
         if is_after_damage:
             last = max(last + 1, (self.unchecked_config(stream) or {}).get("first_seq", 1))
             damaged.append((last, last))
-        return last, merged(damaged)
+        if lost := lost_writes(self._folders, stream):
+            damaged += [(seq, seq) for seq in lost] + [(last + 1, lost[-1])] * (last < lost[-1])
+        return max([last, *lost]), merged(damaged)
 
 
 def _messages_in(block: Path, content: bytes, after: int) -> Iterator[Message]:

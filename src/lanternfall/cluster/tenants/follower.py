@@ -8,6 +8,7 @@ from contextlib import suppress
 from typing import Any
 
 from lanternfall.cluster.local.layout import Setup
+from lanternfall.cluster.store.witness import WitnessedTable
 from lanternfall.cluster.tenants.copy import SUFFIX, DiskCopy
 from lanternfall.cluster.tenants.peers import PeerExchange
 from lanternfall.cluster.tenants.table import TENANTS_TABLE, StoredTenants
@@ -145,4 +146,4 @@ def follower_for(
     setup: Setup, core: Node, directory: TenantDirectory, connection: StoreConnection
 ) -> TenantFollower:
     copy = DiskCopy(setup.directory("tenants") / f"{core.io.me.name}{SUFFIX}", setup.secret)
-    return TenantFollower(core, directory, Table(connection, TENANTS_TABLE), copy)
+    return TenantFollower(core, directory, WitnessedTable(connection, TENANTS_TABLE), copy)

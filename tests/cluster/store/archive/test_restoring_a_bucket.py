@@ -280,6 +280,27 @@ def test_with_no_manifest_all_is_restored_but_the_keys_are_in_doubt(bucket, disk
     assert disk.numbers() == list(range(1, LAST + 1)) and "control.key" in disk.subjects()
 
 
+@pytest.mark.parametrize(
+    ("lost", "is_in_doubt"),
+    [
+        ([f"id/control/{Span(3, 3).name}"], False),
+        ([], True),
+        ([f"id/control/{Span(3, 3).name}", f"other/id/records-0/{Span(191, 200).name}"], True),
+    ],
+    ids=["it is older", "it is as far", "it is further in a log"],
+)
+def test_a_backup_with_no_manifest_casts_no_doubt_if_a_sound_one_is_later(bucket, disk, lost, is_in_doubt):
+    fill(bucket)
+    manifest = holdings.unpack(bucket.objects.pop("id/manifest"), holdings.Manifest)
+    manifest["records-0"].last -= 10 * (len(lost) > 1)
+    bucket.objects |= {f"other/{key}": content for key, content in bucket.objects.items()}
+    bucket.objects["other/id/manifest"] = holdings.pack(manifest)
+    for key in lost:
+        del bucket.objects[key]
+    assert ("lacks its manifest" in disk.fail_to_restore()) if is_in_doubt else disk.restore()
+    assert release_subject(LOGS[-1]) in disk.subjects()
+
+
 def test_a_restore_that_lacks_a_write_to_the_tenants_fails(bucket, disk):
     fill(bucket, tenants={"tenants.ada": b"added", "tenants.bob": b"revoked"})
     del bucket.objects[f"id/tenants/{Span(2, 2).name}"]
