@@ -63,8 +63,6 @@ Those days have no bound tenant and one size of memory, so a need seldom binds. 
 
 ## What is left
 
-- In a fleet of one pod, a rare model never has its turn while the other is asked for (seed 1132). The dealer leaves it out, and a need that is left out claims no turn.
-- A need starves if its turn would take two steps, one of which costs its own model its only pod, as on seed 609.
 - Turns inside a geography go by the time waited, and not by deadline. Beginning a turn only while a request waits changed nothing on eight seeds without faults, which served 72 of 91 patient requests either way.
 - A pod that a need relies on stays in a dear pool until the dealer happens to give its model another.
 - The planner compares memory in `routing/constraints.py`, by the same figures but not through `can_serve`, since it needs the limit of each urgency.

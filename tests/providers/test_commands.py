@@ -13,6 +13,8 @@ from lanternfall.protocol.node import Member, StoreEntry
 from lanternfall.protocol.sizing import LaunchOrder
 from lanternfall.providers import commands
 from lanternfall.providers.commands import CommandProvider, Commands
+from lanternfall.providers.desired import DesiredEngines, Timeouts
+from tests.known_issues import failing
 
 FLEET = load_fleet("laptop")
 FLEET = replace(FLEET, regions=tuple(replace(region, max_pods=2) for region in FLEET.regions))
@@ -39,7 +41,7 @@ class World:
             self.entry = StoreEntry(value, revision + 1)
         then(None if self.loses_answers else is_current and self.entry.revision)
 
-    def controller(self, start="true", stop="true", **settings):
+    def controller(self, start="true", stop="true", state=None, **settings):
         noted = {
             name: f"echo {name} $LANTERNFALL_POD >> ran; {then}"
             for name, then in (("start", start), ("stop", stop))
@@ -58,6 +60,7 @@ class World:
             None,
             lambda _: asyncio.sleep(0, self.published),
             node,
+            state,
         )
         made._healthy = lambda members: asyncio.sleep(0, {each.name for each in members} & self.healthy)
         self.providers.append(made)
@@ -125,11 +128,11 @@ async def test_a_second_lost_boot_gets_a_stand_in_once_a_later_pod_has_joined(wo
 
 def test_thousands_of_orders_are_started_a_few_at_a_time():
     fleet = replace(FLEET, regions=tuple(replace(region, max_pods=9000) for region in FLEET.regions))
-    desired = commands.DesiredEngines()
+    desired = DesiredEngines()
     for number in range(8640):
         desired.launch(replace(POD, name=f"us-east-pod-{number}"), 0.0)
     for rounds in (1, 2):
-        desired.begin_starts(fleet, 1, commands.Timeouts(300, 900), 0.0)
+        desired.begin_starts(fleet, 1, Timeouts(300, 900), 0.0)
         assert len(desired.due_to_start(1)) == 100 * rounds
 
 
@@ -334,28 +337,60 @@ async def test_a_controller_prefers_what_a_later_leader_wrote_to_a_restored_stor
     assert states(await world.rounds(old, term=3)) == ["booting"]
 
 
-@pytest.mark.parametrize(
-    "has_joined",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing knows of its start."),
-        ),
-    ],
-)
-async def test_a_new_controller_does_not_start_a_pod_that_a_restored_store_has_as_ordered(world, has_joined):
-    old = world.controller(start="test $LANTERNFALL_POD != us-east-pod-1")
+@pytest.mark.parametrize("knows_by", ["its pod", "its disk", failing("nothing")])
+async def test_a_new_controller_does_not_start_a_pod_that_a_restored_store_has_as_ordered(world, knows_by):
+    state = world.folder if knows_by == "its disk" else None
+    old = world.controller(start="test $LANTERNFALL_POD != us-east-pod-1", state=state)
     await world.rounds(old, launch=[OTHER], count=4)
     await world.rounds(old, launch=[POD])  # It waits, since the last start failed.
     backup = world.entry
     await world.rounds(old, after_s=6)
-    if has_joined:
+    if knows_by == "its pod":
         world.boot(POD)
     world.entry = backup
-    await world.rounds(new := world.controller(), term=2)
+    await world.rounds(new := world.controller(state=state), term=2)
     await world.rounds(new, term=2, after_s=6)
     assert world.ran().count("start 0") == 1
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("is_stopped", [False, True])
+async def test_nor_one_that_is_later_than_the_backup_of_a_store_that_is_numbered_anew(
+    world, restarts, is_stopped
+):
+    leader = world.controller(state=world.folder)
+    await world.rounds(leader, launch=[POD])
+    backup = world.entry
+    await world.rounds(leader, launch=[OTHER])
+    await world.rounds(leader, terminate=[OTHER] * is_stopped)
+    world.entry = StoreEntry(backup.value, 10**12)
+    leader = world.controller(state=world.folder) if restarts else leader
+    listing = await world.rounds(leader, term=2, launch=[OTHER])
+    assert states(listing) == ["booting"] * (2 - is_stopped)
+    assert world.ran() == ["start 0", "start 1"] + ["stop 1"] * is_stopped
+
+
+@pytest.mark.parametrize("copy", ["old", "damaged"])
+async def test_a_controllers_copy_brings_back_no_pod_that_another_has_since_ended(world, monkeypatch, copy):
+    monkeypatch.setattr("lanternfall.providers.desired._KEPT_ENDINGS", 1)
+    await world.rounds(world.controller(state=world.folder), launch=[POD, OTHER])
+    for order in POD, OTHER:
+        await world.rounds(world.controller(), term=2, terminate=[order])
+    if copy == "damaged":
+        (world.folder / "engines.json").write_bytes(b'{"term": 1, "rent')
+    assert states(await world.rounds(world.controller(state=world.folder), term=3)) == []
+
+
+async def test_a_machine_that_never_joins_frees_its_place_in_a_full_region_but_slower_boots_still_end(world):
+    leader, wait_s = world.controller(), max(2 * FLEET.boot_s, 60) + 1
+    await world.rounds(leader, launch=[POD])
+    await world.rounds(leader, after_s=wait_s)
+    world.boot(POD)
+    await world.rounds(leader, launch=[OTHER])
+    assert states(await world.rounds(leader, after_s=2 * wait_s - 1)) == ["running", "noticed"]
+    assert states(await world.rounds(leader, after_s=2)) == ["running"] and world.ran()[-1] == "stop 1"
+    await world.rounds(leader, launch=[THIRD])
+    assert states(await world.rounds(leader, after_s=899)) == ["running", "noticed"]
 
 
 def test_a_fleet_that_rents_engines_needs_a_controller_and_no_prefill_pod_that_could_not_hand_off():

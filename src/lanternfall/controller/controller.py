@@ -205,10 +205,9 @@ class Leader:
         pools = plan.pools or dealer.shares(growth)
         reconciler = self._reconciler(state, cover)
         if self._may_deal:
-            parts = cover, reconciler, self._inventory, observation.regions, sizes
+            parts = cover, reconciler, self._inventory, observation.regions, sizes, self._history
             in_place = isinstance(self._provider, EmulatedProvider)
-            provisioner = Provisioner(*parts, may_rent=self._may_rent, changes_in_place=in_place)
-            provisioner.provide(self._history)
+            Provisioner(*parts, may_rent=self._may_rent, changes_in_place=in_place).provide()
         for region in regions:
             name = region.name
             shares = {model: pods[name] for model, pods in pools.items()}
@@ -246,7 +245,8 @@ class Leader:
 
     def _cover(self, now_s: float, listing: Listing, dealer: Dealer) -> Cover:
         sources = self._observer.sources(listing)
-        return Cover(self._fleet, self._inventory, dealer.table_of_needs(), sources, self._may_rent, now_s)
+        table, moving = dealer.table_of_needs(), self._history.moving
+        return Cover(self._fleet, self._inventory, table, sources, self._may_rent, now_s, moving)
 
     def _reconciler(self, state: State, cover: Cover) -> Reconciler:
         # Even with the store wiped, no name that the provider lists is used again.

@@ -6,7 +6,7 @@ dealt away, and what tells `provision.py` that one is lacking.
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from dataclasses import dataclass
 from enum import Enum, auto
 from typing import NamedTuple
@@ -59,8 +59,10 @@ class Cover:
         sources: Sequence[Source],
         may_rent: bool,
         now_s: float,
+        moving: Container[Need] = (),
     ) -> None:
-        self.table = table
+        """A need keeps one more pod for as long as it is in `moving`."""
+        self.table, self._moving = table, moving
         self._fleet, self._sources = fleet, sources
         self._yielding: set[Owed] = set()
         self._away_s = {name: now_s - since_s for name, since_s in inventory.unsettled_since_s.items()}
@@ -165,8 +167,8 @@ class Cover:
         return self._pods[owed][_State.SERVING] + self._pods[owed][_State.COMING]
 
     def _kept(self, owed: Owed) -> int:
-        if owed in self._yielding:
-            return owed.floor_pods
+        if owed in self._yielding or owed.need in self._moving:
+            return owed.floor_pods + (owed.need in self._moving)
         return owed.kept_pods if owed.is_in_turn or not self._takes_turns else 0
 
     def _pods_for(self, owed: Owed) -> int:

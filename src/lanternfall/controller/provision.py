@@ -2,7 +2,8 @@
 
 It rents one where it can. Where it cannot, it takes a pod that no need relies on. If every pod that would do is
 relied on, it first gets one of those a successor in the same way, and takes it at a later decision. If
-that cannot be done either, the needs take long turns on the pod.
+that cannot be done either, the needs take long turns on the pod. A floor never yields, so it is first given the pod
+of a need whose turn is over.
 """
 
 import math
@@ -24,6 +25,11 @@ class History:
 
     def __init__(self, now_s: Callable[[], float]) -> None:
         self.claiming: set[Need] = set()  # Those that could claim a pod at the last decision.
+        # Each of these has the time at which it lapses.
+        self.moving: dict[
+            Need, float
+        ] = {}  # The floors that keep a second pod, so as to give up their first.
+        self.promised: dict[tuple[Need, tuple[str, str]], float] = {}  # A place in that pool is being freed.
         self._now_s = now_s
         self._served_s: dict[Need, float] = {}  # Since when each has had a pod that serves,
         self._lacked_s: dict[Need, float] = {}  # or none even on its way.
@@ -32,6 +38,16 @@ class History:
         now_s, rows = self._now_s(), cover.table
         self._served_s = {o.need: self._served_s.get(o.need, now_s) for o in rows if cover.is_served(o)}
         self._lacked_s = {o.need: self._lacked_s.get(o.need, now_s) for o in rows if cover.lacks(o, 1)}
+        self.promised = {what: until_s for what, until_s in self.promised.items() if now_s < until_s}
+        for need in [need for need, until_s in self.moving.items() if until_s < now_s]:
+            del self.moving[need]
+
+    def lapses_s(self) -> float:
+        return self._now_s() + 2 * _TURN_S
+
+    def are_turns_stuck(self) -> bool:
+        """Whether no need has lately been given its first pod."""
+        return self._now_s() - max(self._served_s.values(), default=math.inf) > _TURN_S
 
     def overdue_s(self, owed: Owed) -> float:
         return max(self._now_s() - self._lacked_s.get(owed.need, math.inf) - _TURN_S, 0.0)
@@ -51,46 +67,65 @@ class Provisioner:
         inventory: Inventory,
         seen: Mapping[str, RegionObservation],
         sizes: Mapping[str, Mapping[str, int]],
+        history: History,
         *,
         may_rent: bool,
         changes_in_place: bool,
     ) -> None:
         """`sizes` are the sizer's, for each region that is seen. Only with `may_rent` are they exceeded."""
         self._cover, self._reconciler, self._inventory = cover, reconciler, inventory
-        self._seen, self._sizes = seen, sizes
+        self._seen, self._sizes, self._history = seen, sizes, history
         self._may_rent, self._changes_in_place = may_rent, changes_in_place
         self._ordered: Counter[tuple[str, str]] = Counter()  # By region and pool.
         self._ordered_in: Counter[str] = Counter()  # By region, from pools that are not reserved.
         self._taken: set[str] = set()
 
-    def provide(self, history: History) -> None:
+    def provide(self) -> None:
         """The dealer has a slot to find a need its pod, before one is taken here."""
         cover, mistaken = self._cover, set(self._inventory.mistaken.values())
-        history.note(cover)
+        self._history.note(cover)
         table = [
             owed
             for owed in sorted(cover.table, key=lambda owed: len(cover.sources_of(owed)))
             if owed.need.model not in mistaken
             and all(each.region.name in self._sizes for each in cover.sources_of(owed))
         ]
+        self._keep_promises(table)
         # An order that will probably fail must not hold the only place, and keep out one that would not.
         hopeful = [owed for owed in table if any(each.is_sound for each in cover.sources_of(owed))]
         hopeless = [owed for owed in table if not any(each.is_sound for each in cover.sources_of(owed))]
-        for rows in *(self._by_claim(hopeful, history) if self._is_short(table) else [hopeful]), hopeless:
+        for rows in *(self._by_claim(hopeful) if self._is_short(table) else [hopeful]), hopeless:
             for most in (1, math.inf):
                 for owed in rows:
                     while cover.lacks(owed, most) and self._rent(owed):
                         pass
         lacking = [owed for owed in table if cover.may_claim(owed)]
-        for owed in sorted(lacking, key=history.overdue_s, reverse=True):
-            is_due = owed.need in history.claiming and cover.may_claim(owed)
-            if is_due and not self._take(owed, set()) and history.overdue_s(owed):
-                self._take_a_turn(owed, history)
-        history.claiming = {owed.need for owed in lacking}
+        for owed in sorted(lacking, key=self._history.overdue_s, reverse=True):
+            is_due = owed.need in self._history.claiming and cover.may_claim(owed)
+            if is_due and not self._take(owed, set()) and self._history.overdue_s(owed):
+                self._take_a_turn(owed)
+        self._history.claiming = {owed.need for owed in lacking}
+        # The dealer weighs only the time that requests wait, which is little if their deadlines are short.
+        left_out = [owed for owed in table if not owed.is_in_turn and self._history.overdue_s(owed)]
+        if left_out and self._history.are_turns_stuck() and not (self._taken or self._inventory.unsettled):
+            self._take_a_turn(max(left_out, key=self._history.overdue_s))
 
-    def _by_claim(self, table: Sequence[Owed], history: History) -> list[list[Owed]]:
-        """Otherwise the place that a need has given up for another's turn could be rented for it again."""
-        ranked = sorted(table, key=lambda owed: (-history.overdue_s(owed) * owed.is_in_turn, -owed.claim_s))
+    def _keep_promises(self, table: Sequence[Owed]) -> None:
+        """Otherwise the place that one need has given up for another could be rented for it again."""
+        cover = self._cover
+        for owed in table:
+            for source in cover.sources_of(owed) if self._history.promised else ():
+                if (owed.need, source.key) in self._history.promised and self._has_room(source):
+                    del self._history.promised[owed.need, source.key]
+                    if not cover.awaits_spare(owed):
+                        self._order(source, owed)
+            if owed.need in self._history.moving and not cover.is_at_its_floor(owed):
+                del self._history.moving[owed.need]
+
+    def _by_claim(self, table: Sequence[Owed]) -> list[list[Owed]]:
+        ranked = sorted(
+            table, key=lambda owed: (-self._history.overdue_s(owed) * owed.is_in_turn, -owed.claim_s)
+        )
         return [[owed for owed in ranked if owed.is_in_turn is side] for side in (True, False)]
 
     def _is_short(self, table: Sequence[Owed]) -> bool:
@@ -169,18 +204,35 @@ class Provisioner:
                     return True
         return False
 
-    def _take_a_turn(self, owed: Owed, history: History) -> None:
+    def _take_a_turn(self, owed: Owed) -> None:
         """The dealer's turns go by models and regions. These settle whatever those leave, such as large pods."""
+        if self._history.moving or self._end_a_turn(owed):
+            return
+        for pod, source in self._worth_a_turn(owed):
+            floors = list(filter(self._cover.is_at_its_floor, self._cover.relying_on(pod)))
+            if floors and self._end_a_turn(floors[0], away_from=source):
+                self._history.moving[floors[0].need] = self._history.lapses_s()
+                return
+
+    def _end_a_turn(self, owed: Owed, away_from: Source | None = None) -> bool:
+        """Gives it the pod whose turn has lasted longest, if that is long enough."""
         cover, options = self._cover, []
-        for pod, source in self._in_the_way(owed):
+        for pod, source in self._worth_a_turn(owed):
             holders = cover.relying_on(pod)
-            may_work = self._can_change(pod, source) or history.may_try(source)
-            if may_work and holders and not any(map(cover.is_at_its_floor, holders)):
-                options.append((min(map(history.turn_s, holders)), pod, source, holders))
-        if options and (longest := max(options, key=lambda each: each[0]))[0] > _TURN_S:
-            _, pod, source, holders = longest
-            cover.end_turns(holders)
-            self._give_way(pod, source, owed)
+            if source != away_from and holders and not any(map(cover.is_at_its_floor, holders)):
+                options.append((min(map(self._history.turn_s, holders)), pod, source, holders))
+        if not options or (longest := max(options, key=lambda each: each[0]))[0] <= _TURN_S:
+            return False
+        _, pod, source, holders = longest
+        cover.end_turns(holders)
+        if not self._give_way(pod, source, owed):
+            self._history.promised[owed.need, source.key] = self._history.lapses_s()
+        return True
+
+    def _worth_a_turn(self, owed: Owed) -> list[tuple[Rented, Source]]:
+        return [
+            (p, s) for p, s in self._in_the_way(owed) if self._can_change(p, s) or self._history.may_try(s)
+        ]
 
     def _gets_spare(self, owed: Owed, tried: set[tuple[str, str, str]]) -> bool:
         is_seen = all(each.region.name in self._sizes for each in self._cover.sources_of(owed))
@@ -219,12 +271,15 @@ class Provisioner:
         is_fit = pod.role == "decode" and pod.phase == "serving" and pod.takes_work
         return self._changes_in_place and is_fit and pod.pool == source.pool
 
-    def _give_way(self, pod: Rented, source: Source, owed: Owed) -> None:
-        """With no room for a successor yet, a later decision orders it."""
+    def _give_way(self, pod: Rented, source: Source, owed: Owed) -> bool:
+        """Returns whether a pod is on its way. With no room for a successor yet, a later decision orders it."""
         self._taken.add(pod.order.name)
         if self._can_change(pod, source):
             self._reconciler.change_model(pod, owed.need.model)
-        elif pod.phase != "leaving":
-            self._reconciler.retire(pod)
-            if self._has_room(source):
-                self._order(source, owed)
+            return True
+        if pod.phase == "leaving":
+            return False
+        self._reconciler.retire(pod)
+        if has_room := self._has_room(source):
+            self._order(source, owed)
+        return has_room

@@ -9,24 +9,22 @@ from lanternfall.protocol import needs as rule
 from lanternfall_lab.fuzz.needs import run
 from lanternfall_lab.fuzz.needs.oracle import Machine, Place, Want, can_all_be_met
 from lanternfall_lab.fuzz.needs.run import run_needs_seed
-from tests.known_issues import failing, known_issue
 
 LARGE, SMALL = Place("eu", "large", 9000, 1, 2), Place("eu", "small", 4000, 2, 2)
 LONG, OTHER = Want("chat", frozenset({"eu"}), 5000), Want("coder", frozenset({"eu"}))
 
 
-@pytest.mark.parametrize("seed", [*range(24), 117, 139, 370, 455, failing(612)])
+@pytest.mark.parametrize("seed", [*range(24), 117, 139, 370, 455, 612])
 def test_every_kind_of_request_gets_a_pod(seed):
     assert run_needs_seed(seed).breaches == []
 
 
-@pytest.mark.parametrize("seed", [372, 609, failing(1132)])
+@pytest.mark.parametrize("seed", [372, 609, 1132])
 def test_requests_that_cannot_all_have_pods_get_their_turns(seed, monkeypatch):
     monkeypatch.setattr(run, "_PATIENT_SHARE", 1.0)
     assert run_needs_seed(seed).breaches == []
 
 
-@known_issue
 def test_so_does_one_whose_turn_takes_two_steps(monkeypatch):
     """A floor must first move to the small pod that the request's own model has."""
     monkeypatch.setattr(run, "_PATIENT_SHARE", 1.0)

@@ -6,7 +6,7 @@ from lanternfall.controller.controller import Controller
 from lanternfall.controller.provider import Provider
 from lanternfall.controller.telemetry import Silence
 from lanternfall.protocol.sizing import Ending, LaunchOrder, Listing
-from lanternfall.providers.commands import DesiredEngines, EngineFindings, Timeouts
+from lanternfall.providers.desired import DesiredEngines, EngineFindings, Timeouts
 from lanternfall_lab.sim.emulation import VirtualEmulation
 
 TIMEOUTS = Timeouts(300.0, 900.0)
@@ -42,6 +42,7 @@ class VirtualSite:
         self._starts, self._stopped = {}, set()
         desired.observe(found, TIMEOUTS, now_s)
         desired.adopt(fleet, members, now_s, 0.0)
+        desired.give_up_lost_boots(fleet, self._is_absent, now_s)
         desired.begin_starts(fleet, 1, TIMEOUTS, now_s)
         for order in desired.due_to_start(1):
             self._starts[order.name] = failure = self._failure_of(order)
