@@ -16,4 +16,4 @@ To let every need that is left out take a turn after five minutes was rejected o
 
 **Test.** Those seeds in `tests/lab/fuzz/test_needs_campaign.py`, and `tests/providers/test_commands.py` for boots that have only become slower.
 
-**Cost.** A busy model with the fleet's only pod now loses it for a turn every few minutes, while another is asked for; `min_pods` prevents that. If boots become over twice as slow, one machine in a full pool is stopped for nothing, and the next has its whole timeout. A pool's first boot of a model has nothing to be compared with, and still has `boot_timeout_s`.
+**Cost.** A busy model with the fleet's only pod now loses it for a turn every few minutes, while another is asked for; `min_pods` prevents that. If boots become over twice as slow, one machine in a full pool is stopped for nothing, and the next has its whole timeout. A pool's first boot of a model is compared with the fleet's longest, since seeds 2687 and 3078 lost such a boot. Only a fleet's very first boots still have all of `boot_timeout_s`.

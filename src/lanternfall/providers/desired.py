@@ -191,16 +191,17 @@ class DesiredEngines(Struct):
     def give_up_lost_boots(self, fleet: Fleet, is_absent: Callable[[str], bool], now: float) -> None:
         """Ends an overdue machine that leaves no room for its stand-in, if its like have booted in half the time.
 
-        That record is then dropped. So if boots have only become slower, the next has all of its timeout.
+        Until one of its like has booted, any other will do. Its own may just be slower, so the next has all of its
+        timeout.
         """
+        longest_s = max(self.longest_boots_s.values(), default=0.0)
         for rental in [self.rentals[name] for name in self.booting() if is_absent(name)]:
             order, region = rental.order, fleet.region_named.get(rental.order.region)
-            wait_s = max(
-                _join_s(fleet.boot_s), _JOIN_BOOTS * self.longest_boots_s.get(_kind(order), math.inf)
-            )
+            usual_s = self.longest_boots_s.get(_kind(order), longest_s) or math.inf
+            wait_s = max(_join_s(fleet.boot_s), _JOIN_BOOTS * usual_s)
             is_lost = now > max(rental.staged_at, rental.start_ends_by) + wait_s
             if is_lost and region and not _has_room(region, order, self._places_taken()):
-                del self.longest_boots_s[_kind(order)]
+                self.longest_boots_s[_kind(order)] = 0.0
                 self.end(order.name, "preempted", now)
 
     def _places_taken(self) -> Counter[tuple[str, str]]:
