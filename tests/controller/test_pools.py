@@ -95,6 +95,12 @@ def test_slow_growth_is_not_bought_in_small_pods_whose_work_is_dearer():
     assert pods(rig)["large"] > 9 and not pods(rig)["small"]
 
 
+def test_a_reserved_pool_that_is_made_smaller_gives_up_its_extra_machines():
+    rig = rig_of(OWNED, LARGE, demand_pods=0.1)
+    roll_to(rig, pools=(replace(OWNED, pods=1), LARGE))
+    assert pods(rig)["owned"] == 1
+
+
 def test_a_pool_whose_quota_is_lowered_is_replaced_before_it_goes():
     rig = rig_of(OWNED, LARGE, SMALL)
     roll_to(rig, pools=(OWNED, replace(LARGE, max_pods=0), SMALL))

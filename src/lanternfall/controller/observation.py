@@ -146,8 +146,8 @@ class Observer:
         seen, pods = self._last[region.name], {}
         for name, supply in seen.supplies.items():
             pool = region.pool_named[name]
-            least = pool.pods if pool.is_reserved else supply.rented * self.blind
-            pods[name] = min(max(wanted.get(name, 0), least), supply.rented + max(supply.room, 0))
+            size = pool.pods if pool.is_reserved else max(wanted.get(name, 0), supply.rented * self.blind)
+            pods[name] = min(size, supply.rented + max(supply.room, 0))
         for name in seen.choices:
             supply = seen.supplies[name]
             short = max(region.min_pods - sum(pods.values()), 0)
