@@ -58,6 +58,16 @@ def test_pods_report_to_one_scheduler_and_every_scheduler_knows_their_loads_and_
     assert follower.io.now_s() - follower.heard_of_s(follower.members["r0-pod-0"]) < 1.3
 
 
+def test_no_watcher_of_a_cell_with_many_schedulers_relays_to_more_than_a_dozen():
+    rig = Rig(decode=len(PODS), schedulers=48, cell_pods=6, **SERVER)
+    rig.run_for(10)
+    pairs = {(sender, to) for sender, to, each in messages(rig, 1.1) if type(each) is RelayedReports}
+    followers = Counter(sender for sender, _ in pairs)
+    assert sorted(followers.values()) == [11] * 4
+    assert hearers(rig) == dict.fromkeys(followers, 6)
+    assert {len(seen_by(node)) for node in rig.schedulers()} == {6}
+
+
 @pytest.mark.parametrize("idle_s", [0, 10])
 @pytest.mark.parametrize("fault", WATCHER_FAULTS)
 def test_no_follower_loses_a_pod_or_a_key_with_its_watcher_and_the_next_takes_over(fault, idle_s):

@@ -25,9 +25,12 @@ def cell_of(fleet: Fleet, region: str, name: str) -> int:
     """Deals numbered names out in turn, which keeps cells even. Any other name is hashed."""
     if region not in fleet.region_named:
         return 0
+    return number_of(name) % fleet.cells_in(region)
+
+
+def number_of(name: str) -> int:
     suffix = name.rpartition("-")[2]
-    number = int(suffix) if suffix.isdecimal() else crc32(name.encode())
-    return number % fleet.cells_in(region)
+    return int(suffix) if suffix.isdecimal() else crc32(name.encode())
 
 
 def schedulers_by_cell(members: Iterable[Member], region: str) -> dict[int, list[str]]:

@@ -7,12 +7,14 @@ Nobody is elected. A scheduler relays to those whose names follow its own, unles
 may do so at once, which is harmless, since statuses are numbered. And whenever a follower has a doubt, it asks the
 pod to report to it directly: if a status is overdue, or the pod's tokens have stopped coming. So a watcher that is
 dead, frozen or cut off costs only the saving.
+
+A cell of racks has dozens of schedulers, and megabytes of statuses a second. So it has a watcher for each dozen.
 """
 
 from collections.abc import Callable
-from math import inf
+from math import ceil, inf
 
-from lanternfall.protocol.cells import RelayedReports, ReportVia
+from lanternfall.protocol.cells import RelayedReports, ReportVia, number_of
 from lanternfall.protocol.control import KeyChanges, PassedOnSummary, Status, Summary
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.sizing import Usage
@@ -26,6 +28,7 @@ _TAKE_OVER_S = 1.5  # Longer than the gap between two batches of an idle cell.
 _WATCHER_SILENT_S = 0.9  # Soon enough to ask other regions for summaries before the last ones are too old.
 _DOUBT_S = 5.0
 _ANSWER_S = 0.1
+_GROUP_SCHEDULERS = 12
 
 
 class Relay:
@@ -52,8 +55,17 @@ class Relay:
 
     def set_cell(self, schedulers: list[str], pods: set[str]) -> None:
         is_worth_it = len(pods) >= _MIN_CELL_SHARE * self._node.config.fleet.cell_pods
-        self._followers = [name for name in schedulers if name > self._io.me.name and is_worth_it]
+        me, group = self._io.me.name, self._group_of(self._io.me.name)
+        later = (name for name in schedulers if name > me and is_worth_it)
+        self._followers = [name for name in later if self._group_of(name) == group]
         self._cell_pods = pods if self._followers else set()
+
+    def _group_of(self, scheduler: str) -> int:
+        """Groups begin halfway between the schedulers that host recorders, which are busy already."""
+        fleet, region = self._node.config.fleet, self._io.me.region
+        cells = fleet.cells_in(region)
+        groups = ceil(fleet.region_named[region].schedulers / cells / _GROUP_SCHEDULERS)
+        return (number_of(scheduler) // cells + _GROUP_SCHEDULERS // 2) // _GROUP_SCHEDULERS % max(groups, 1)
 
     # As a watcher.
 
