@@ -30,6 +30,17 @@ def test_each_of_34560_servers_can_send_a_full_batch_of_streams_over_the_built_i
     assert quota.bytes_per_s - 2 * quota.burst_bytes > 200 * ROW_BYTES / 0.2
 
 
+def test_480_racks_have_room_on_their_links_for_the_records_of_25000_requests_a_second():
+    racks = load_fleet("lanternfall-tiered")
+    counts = zip(racks.regions, (84, 75, 66, 54, 45, 36), strict=True)
+    fleet = replace(racks, regions=tuple(replace(region, schedulers=count) for region, count in counts))
+    facts_bytes_per_s, settlers_bytes_per_s = 25_000 * 600, 25_000 * 370
+    for quotas in (LinkQuotas(fleet, link) for link in fleet.links):
+        assert 0.45 * quotas.sender_quota("records").bytes_per_s > 1.5 * settlers_bytes_per_s
+        assert quotas.sender_quota("store").bytes_per_s > 1.5 * (facts_bytes_per_s + settlers_bytes_per_s)
+        assert quotas.leased_bytes_per_s > 0.8 * fleet.links[0].reserved_bytes_per_s
+
+
 def test_the_pods_keep_to_their_part_together_and_their_largest_messages_arrive():
     cluster = VirtualCluster(ClusterConfig(CROWDED, b"", STAND_IN_ALPHABET), 0)
     heard = []

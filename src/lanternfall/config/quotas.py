@@ -21,6 +21,8 @@ _BURST_FRACTION = 0.1  # Of whatever part of a quota is not sized by the largest
 # A large region's minimums leave the store and the records too little for its requests. So each counts as several
 # senders, whose quotas it adds up. They grow by a step for each cell, if every link has this much for each step.
 _MAX_STEPS, _STEP_BYTES_PER_S = 5, 500e6
+# A few racks serve as many requests as many cells of servers, and only the fleet's schedulers show that.
+_SCHEDULERS_PER_STEP = 60
 # Five steps are for 50,000 requests/s, each with 670 bytes of facts and 230 of verdict in the log. The busiest
 # region then ships 8 MB/s, each settler appends 3, and the leader of two partitions sends each peer 23.
 _SENDERS_PER_STEP = {"store": 5, "records": 40}
@@ -63,7 +65,9 @@ def senders_in(fleet: Fleet, name: str) -> dict[str, int]:
     """How many of each kind could ever send from that region."""
     region = fleet.region_named[name]
     narrowest = min((link.reserved_bytes_per_s for link in fleet.links if link.source == name), default=0)
-    steps = min(region.quota_pods // _CELL_QUOTA_PODS, int(narrowest // _STEP_BYTES_PER_S), _MAX_STEPS)
+    schedulers = sum(each.schedulers for each in fleet.regions)
+    needed = max(region.quota_pods // _CELL_QUOTA_PODS, schedulers // _SCHEDULERS_PER_STEP)
+    steps = min(needed, int(narrowest // _STEP_BYTES_PER_S), _MAX_STEPS)
     return {
         "scheduler": region.schedulers,
         "pod": region.quota_pods,
