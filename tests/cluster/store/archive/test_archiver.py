@@ -3,6 +3,8 @@
 import asyncio
 import shutil
 import stat
+from contextlib import suppress
+from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pyarrow.parquet as pq
@@ -13,8 +15,8 @@ from lanternfall.cluster.store.archive.local import read_own_replica
 from lanternfall.cluster.store.archive.shelf import Kind
 from lanternfall.cluster.store.disk import blocks_in, streams_in
 from lanternfall.runtime.archive import Batch, LiveLog, LogReader, Message, release, release_wanted_through
-from lanternfall.runtime.store import StoreAway, Table, table_config
-from tests.cluster.store.archive.conftest import make_room
+from lanternfall.runtime.store import MIN_FREE_BYTES, StoreAway, Table, table_config
+from tests.cluster.store.archive.conftest import LOG_BYTES, make_room
 
 pytestmark = pytest.mark.live
 
@@ -234,6 +236,37 @@ async def test_an_archive_drops_only_what_was_released_and_says_so(rig):
     assert [each.seq for each in batch.messages] == [n for n in rig.written if n >= batch.messages[0].seq]
     await make_room_everywhere()  # What was dropped is not fetched again.
     assert archived(rig, 0)[0].seq == batch.messages[0].seq
+
+
+@pytest.mark.parametrize("room_for_logs", [1.5, 3])
+async def test_an_archive_leaves_the_live_log_its_room_and_goes_on_once_some_is_released(
+    rig, monkeypatch, room_for_logs
+):
+    live = SimpleNamespace(size_bytes=0)
+
+    def free_bytes(folder):
+        used_bytes = live.size_bytes + sum(each.stat().st_size for each in folder.rglob("*.parquet"))
+        return 2 * MIN_FREE_BYTES + room_for_logs * LOG_BYTES - used_bytes
+
+    async def append_and_archive():
+        taken = await rig.append(30)
+        for rank, archiver in rig.archivers.items():
+            live.size_bytes = (await rig.live.state()).size_bytes
+            assert free_bytes(rig.archives[rank].folder) >= 2 * MIN_FREE_BYTES
+            with suppress(OSError):
+                await archiver.flush()
+            await make_room(archiver)
+        return taken
+
+    monkeypatch.setattr(shutil, "disk_usage", lambda folder: SimpleNamespace(free=free_bytes(folder)))
+    while await append_and_archive():
+        assert len(rig.written) < 2000
+    assert await rig.read() == rig.written
+    full_at = len(rig.written)
+    for _ in range(40):
+        await release(rig.connection, "log", max(rig.written))
+        await append_and_archive()
+    assert len(rig.written) > full_at + 500
 
 
 async def test_a_table_keeps_only_the_files_with_current_values(rig):

@@ -5,7 +5,8 @@ marked as lost or dropped only when every peer has said that it has no copy eith
 its archive accounts for all that has left the live logs. A table is copied again from its first missing revision.
 
 A log that refuses writes when it is full (`discard: new`) is purged from its start, but only of what two archives
-have. An archive drops only what the log's reader has released.
+have. An archive drops only what the log's reader has released. It never takes the room into which the live logs may
+grow, since a server whose disk is full stops, and nothing is then released.
 """
 
 import asyncio
@@ -60,6 +61,7 @@ MAX_FILE_BYTES = 32 * 2**20
 # Shares of a live log's `max_bytes`. It is never trimmed to below a half, where a replica that lacks its start
 # would count as damaged.
 _FILE_SHARE, _TRIM_ABOVE, _TRIM_TO = 1 / 16, 3 / 4, 9 / 16
+_MARGIN = 1 / 8  # For its Raft log, and for the tables that change with it.
 _ZLIB_STARTS = (b"\x78\x01", b"\x78\x5e", b"\x78\x9c", b"\x78\xda")
 _SPARE_BYTES = 2**30  # With less than this free, released files make room whatever the archive's size.
 _FILLING_S = 3.0  # A log's holes then wait for the next look, so that they hold up no newer message.
@@ -98,6 +100,7 @@ class Archiver:
         self._tables: list[str] = []
         self._droppable: dict[str, int] = {}  # By log: the last number that is released and no longer live.
         self._live_from: dict[str, int] = {}
+        self._states: dict[str, LiveState] = {}  # The last that is known of each log.
         self._manifest: Manifest = {}  # As of the last flush.
         self._flushed_at_s = 0.0  # When the last flush that succeeded began.
         self._compared: set[str] = set()  # The tables whose files are known to be of the store's history.
@@ -201,6 +204,7 @@ class Archiver:
     async def _copy_what_presses(self) -> None:
         found = await _each(self._live(name).unconfirmed_state() for name in self._logs)
         states = {name: state for name, state in zip(self._logs, found, strict=True) if state}
+        self._states |= states
         has_holes = any(self._holes(name, state) for name, state in states.items())
         if has_holes or None not in found:
             self._say_if_whole(not has_holes)
@@ -272,6 +276,7 @@ class Archiver:
         states = await stream_states(self._connection)
         self._tables = [name for name, state in states.items() if is_table(state.config)]
         self._logs = [name for name in states if name not in self._tables]
+        self._states = {name: states[name] for name in self._logs}
         return states
 
     def _live(self, stream: str) -> LiveLog:
@@ -313,9 +318,13 @@ class Archiver:
         if not is_due:  # A flush has just done so.
             await self._leave_other_history(name, state)
         # The live log comes first, since a peer that is away may keep an older hole open.
-        for first, last in list(missing_from(shelf.accounted_for, state.whole_from, state.last)):
-            if is_due or _cannot_wait(first, last, state):
-                await self._copy_live(name, first, last, state)
+        try:
+            for first, last in list(missing_from(shelf.accounted_for, state.whole_from, state.last)):
+                if is_due or _cannot_wait(first, last, state):
+                    await self._copy_live(name, first, last, state)
+        except OSError:  # Only files that have left the live log can be dropped for room.
+            await self._trim(name, state)
+            raise
         await self._trim(name, state)
         until_s = time.monotonic() + _FILLING_S
         holes = self._holes(name, state)
@@ -409,13 +418,18 @@ class Archiver:
                 return first
 
     def _write(self, name: str, span: Span, messages: list[Message], state: LiveState) -> None:
-        self._require_room(messages)
+        """The last of the archive's room is for files that let a live log be trimmed."""
+        self._require_room(messages, self._kept_bytes(1 if _is_to_be_purged(span.first, state) else 2))
         self._archive.add(name, span, messages, state.config)
 
-    def _require_room(self, messages: list[Message]) -> None:
-        if shutil.disk_usage(self._archive.folder).free < 2 * MIN_FREE_BYTES + sum(
-            map(live_bytes_of, messages)
-        ):
+    def _kept_bytes(self, margins: int) -> int:
+        """Returns how much the live logs may still grow, with that many margins."""
+        sizes = [(each.config["max_bytes"], each.size_bytes) for each in self._states.values()]
+        return int(sum(max((1 + margins * _MARGIN) * most - used, 0) for most, used in sizes))
+
+    def _require_room(self, messages: list[Message], more_bytes: int = 0) -> None:
+        needed_bytes = 2 * MIN_FREE_BYTES + more_bytes + sum(map(live_bytes_of, messages))
+        if shutil.disk_usage(self._archive.folder).free < needed_bytes:
             raise OSError(errno.ENOSPC, "the little room that is left on its disk is kept for the server")
 
     async def _trim(self, name: str, state: LiveState) -> None:
@@ -467,7 +481,7 @@ class Archiver:
         self._archive.set_aside(name, span, f"left-{time.time_ns()}")
 
     def _is_full(self) -> bool:
-        is_short = shutil.disk_usage(self._archive.folder).free < _SPARE_BYTES
+        is_short = shutil.disk_usage(self._archive.folder).free < _SPARE_BYTES + self._kept_bytes(2)
         return is_short or self._archive.size_bytes > self._max_bytes
 
     def _drop_through(self, name: str, last: int) -> None:
@@ -514,6 +528,11 @@ def _needs_trimming(state: LiveState) -> bool:
     )
 
 
+def _is_to_be_purged(sequence: int, state: LiveState) -> bool:
+    later_bytes = (state.last - sequence) / max(state.last - state.first, 1) * state.size_bytes
+    return _needs_trimming(state) and later_bytes > _TRIM_TO * state.config["max_bytes"]
+
+
 def _unrecoverable(first: int, last: int, answers: list[ArchiveAnswer | None]) -> Span:
     """Returns the marker for the start of a hole, given that no peer sent its first message."""
     batches = [answer.batch for answer in answers if answer and answer.batch]
@@ -526,11 +545,16 @@ def _unrecoverable(first: int, last: int, answers: list[ArchiveAnswer | None]) -
 
 
 async def _each(calls: Iterable[Awaitable[T]]) -> list[T | None]:
-    """Awaits one after another. A result is `None` if the store was away."""
+    """Awaits one after another. A result is `None` if the store was away. A full disk stops no other."""
     results: list[T | None] = []
+    failure: OSError | None = None
     for call in calls:
         try:
             results.append(await call)
         except StoreAway:
             results.append(None)
+        except OSError as error:
+            failure = error
+    if failure:
+        raise failure
     return results
