@@ -3,13 +3,14 @@
 from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.records.facts import Resumes
 from lanternfall.records.marks import Coverage, Mark
 from lanternfall.records.retirements import retired_tags, tag_of
 from lanternfall.records.shipping import Shipper
-from lanternfall.records.trios import planned_trios
-from tests.records.recorders import FIRST, LAPTOP, running
+from lanternfall.records.trios import nearest_first, planned_trios
+from tests.records.recorders import FIRST, LAPTOP, STORE, running
 from tests.records.rig import DEADLINE_MS, NOON_MS, Rig, ended, opened, request
 from tests.records.test_departures import stop
 
@@ -94,6 +95,16 @@ def test_schedulers_name_a_trio_as_soon_as_it_has_stopped():
         rig.start(far.schedulers[0])
         rig.wait(5)
         assert rig.records[far.schedulers[0]].retired == ()
+
+
+@pytest.mark.parametrize("named", [1, 2, 3, 4])
+def test_a_resume_is_saved_without_the_store_by_whichever_trio_its_ids_do_not_name(named):
+    regions = tuple(replace(region, schedulers=24) for region in LAPTOP.regions)
+    with running(fleet := replace(LAPTOP, regions=regions)) as rig:
+        trios = nearest_first(planned_trios(fleet), fleet, rig.hosts[FIRST].me)
+        retired = tuple(tag_of(trio.name) for trio in trios[:named])
+        rig.cut_off = {STORE}
+        assert rig.save(FIRST, rig.fact(rig.request(), leg=7, rank=1, retired=retired), within_s=0.5)
 
 
 def test_schedulers_name_a_trio_only_while_it_is_cut_off():

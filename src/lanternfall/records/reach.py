@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterable
 
 from lanternfall.config.fleet import SCHEDULERS_PER_TRIO
 from lanternfall.protocol.node import Node
+from lanternfall.records.retirements import tag_of
 from lanternfall.records.trios import Trio, nearest_first
 
 _SCHEDULERS_PER_RECORDER = SCHEDULERS_PER_TRIO // 3
@@ -109,10 +110,11 @@ class Reach:
         """Returns whom to send a late batch to, going by what other batches have found."""
         return (*(self._holders if with_trio else ()), *self._last_far)
 
-    def another_trio(self, tried: Collection[str]) -> tuple[str, ...]:
-        """Returns the recorders of the nearest trio that takes stamps and has not been tried, if there is one."""
+    def another_trio(self, tried: Collection[str], barred: Collection[int]) -> tuple[str, ...]:
+        """Returns the recorders of the nearest trio that takes stamps, has not been tried and has no such tag."""
         untried = (trio for trio in self._trios if not all(name in tried for name in trio.recorders))
-        return next((trio.recorders for trio in untried if self._takes_stamps(trio)), ())
+        allowed = (trio for trio in untried if tag_of(trio.name) not in barred)
+        return next((trio.recorders for trio in allowed if self._takes_stamps(trio)), ())
 
     def are_enough(self, names: set[str]) -> bool:
         """Whether a batch would be saved, and have its far copy, if those took it."""

@@ -412,18 +412,18 @@ class Writer:
             tries = int(self._io.now_s() >= self._next_try_s)
             self._parked += timely[tries:]
             del timely[tries:]
-        for _, alike in groupby(sorted(timely, key=_retired_of), _retired_of):
+        for retired, alike in groupby(sorted(timely, key=_retired_of), _retired_of):
+            allowed = self._reach.another_trio((), retired) if retired else ()
             for some in in_batches(alike, lambda save: len(save.fact.packed), _BATCH_BYTES):
-                sent = self._send(
-                    [save.fact for save in some], stamp_ms, self._reach.holders(is_stamped=True)
-                )
+                holders = tuple(dict.fromkeys(self._reach.holders(is_stamped=True) + allowed))
+                sent = self._send([save.fact for save in some], stamp_ms, holders)
                 sent.saves, self._next_try_s = some, sent.sent_s + _RESTAMP_AFTER_S
                 self._io.call_at(sent.sent_s + _SECOND_TRIO_AFTER_S, self._try_elsewhere, sent)
 
     def _try_elsewhere(self, sent: _Sent) -> None:
         if sent.is_saved:
             return
-        self._widen(sent, other := self._reach.another_trio(sent.message.holders))
+        self._widen(sent, other := self._reach.another_trio(sent.message.holders, sent.saves[0].retired))
         if not other or self._may_search():
             self._append_to_log(sent)
         self._io.call_at(self._io.now_s() + _RESTAMP_AFTER_S, self._restamp, sent)
