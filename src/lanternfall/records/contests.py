@@ -8,6 +8,7 @@ All of this follows from the log's entries alone, so settlers that overlap choos
 """
 
 from collections import OrderedDict
+from heapq import heappop, heappush
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -51,6 +52,7 @@ class Contests:
     def __init__(self, state: ContestsState) -> None:
         # Those that could still lose to an earlier one, in the log's order.
         self._claims = OrderedDict((claim.call, claim) for claim in state.claims)
+        self._by_time = self._in_order_of_time()  # A heap. It may have calls that are no longer contested.
         self._words = {trio: words.copy() for trio, words in state.words.items()}
         self._marked_ms = state.marked_ms
         self.unheard_until_ms, self.closed_until_ms = state.unheard_until_ms, state.closed_until_ms
@@ -65,6 +67,9 @@ class Contests:
         """Takes a call's first claim."""
         if claim.at_ms > self.shipped_ms:
             self._claims[claim.call] = claim
+            heappush(self._by_time, (claim.at_ms, claim.call))
+            if len(self._by_time) > 4 * _MAX_CLAIMS:
+                self._by_time = self._in_order_of_time()
             if len(self._claims) > _MAX_CLAIMS:
                 _, closed = self._claims.popitem(last=False)
                 self.closed_until_ms = max(self.closed_until_ms, closed.at_ms)
@@ -105,11 +110,14 @@ class Contests:
             self.unheard_until_ms = max(
                 self.unheard_until_ms, max(newest_ms, mark.through_ms) + _MARKS_TRAIL_MS
             )
-        before_ms, shipped_ms = self.shipped_ms, min(by_trio_ms.values(), default=FOREVER_MS)
-        self.shipped_ms = shipped_ms
-        if shipped_ms > before_ms:
-            for claim in [each for each in self._claims.values() if each.at_ms <= shipped_ms]:
-                del self._claims[claim.call]
+        self.shipped_ms = min(by_trio_ms.values(), default=FOREVER_MS)
+        while self._by_time and self._by_time[0][0] <= self.shipped_ms:
+            at_ms, call = heappop(self._by_time)
+            if (claim := self._claims.get(call)) and claim.at_ms == at_ms:
+                del self._claims[call]
+
+    def _in_order_of_time(self) -> list[tuple[int, bytes]]:
+        return sorted((claim.at_ms, claim.call) for claim in self._claims.values())
 
     def _shipped_by_trio_ms(self, words: dict[str, _Word]) -> int:
         """A recorder that hears no peer says `FOREVER_MS`, which counts only once the others have missed a mark."""
