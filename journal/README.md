@@ -87,6 +87,8 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 
 - [trunks](trunks.md): one connection between paired cells, raced against fewer direct ones.
 - [far-traffic-on-36-machines](far-traffic-on-36-machines.md): what trunks do to the packets on real links, and where the time then goes.
+- [the-racks-for-ten-minutes](the-racks-for-ten-minutes.md): 25,000 requests/s on 480 racks, what broke, and where the time goes.
+- [what-no-fix-can-remove](what-no-fix-can-remove.md): the argument behind each limit.
 - [two-nodes-of-one-name](two-nodes-of-one-name.md): which of them stops, and how a share holds until it has, and while counts change.
 - [dividing-a-links-share](dividing-a-links-share.md): staying within a share although any sender may freeze.
 - [measuring-a-link](measuring-a-link.md): finding its capacity from receipts alone.
@@ -1084,6 +1086,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A restore left running clients with a binding that it had lost](bugs/bug-a-restore-lowers-the-revision-of-geos.md)
 - [Two kinds of restore lost bills and showed no hole](bugs/bug-a-restore-shows-no-hole.md)
 - [A restore that might lack a key's revocation exited with 0](bugs/bug-a-restore-without-its-keys-succeeds.md)
+- [With the store away, a resume went only to trios that its ids barred](bugs/bug-a-resume-went-only-to-barred-trios.md)
 - [A blocking resume with no deadline could not wait for its turn](bugs/bug-a-resume-with-no-deadline-could-not-wait.md)
 - [A resumed unstreamed call counted twice against its tenant's tokens a minute](bugs/bug-a-resumed-call-counted-twice-against-its-limit.md)
 - [A resumed reply ran past its stop](bugs/bug-a-resumed-reply-ran-past-its-stop.md)
@@ -1111,6 +1114,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A woken relay dropped its own tokens](bugs/bug-a-woken-relay-dropped-its-own-tokens.md)
 - [A smaller pool that was added took the only large pod](bugs/bug-an-added-small-pool-took-the-large-pod.md)
 - [An ample deadline was called too short](bugs/bug-an-ample-deadline-was-called-too-short.md)
+- [An archive of unsettled records filled every store disk, and the store stopped for good](bugs/bug-an-archive-filled-the-stores-disks.md)
 - [A disk that had lost its file of tenants restored with no error](bugs/bug-an-emptied-table-passed-for-unwritten.md)
 - [An engine's first grammar decided which schemas were enforced](bugs/bug-an-engines-first-grammar-decided-what-was-enforced.md)
 - [An export of usage paid for everyone's streams](bugs/bug-an-export-paid-for-everyones-streams.md)
@@ -1168,6 +1172,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [On a link that loses packets, one connection capped a trunk](bugs/bug-one-connection-capped-a-trunk.md)
 - [One key in two headers went abroad](bugs/bug-one-key-in-two-headers-goes-abroad.md)
 - [One pod with no notice kept long replies in a reclaimed region](bugs/bug-one-staying-pod-kept-long-replies-in-a-reclaimed-region.md)
+- [One watcher sent 165 MB/s to 74 followers](bugs/bug-one-watcher-served-74-followers.md)
 - [An open call resumed outside its geos](bugs/bug-open-call-resumes-outside-its-geos.md)
 - [Lost pods were not replaced for open streams](bugs/bug-open-streams-were-no-demand.md)
 - [Passages of the manual failed as written](bugs/bug-passages-of-the-manual-failed.md)
@@ -1175,6 +1180,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A pool passed its quota while a stop ran](bugs/bug-pool-passed-its-quota-during-a-stop.md)
 - [A probe made replies break their JSON schema](bugs/bug-probe-makes-schemas-be-ignored.md)
 - [A proxy's 404 counted as inside](bugs/bug-proxys-404-counts-as-inside.md)
+- [480 racks had a small fleet's quotas for the store and the records](bugs/bug-racks-had-a-small-fleets-quotas.md)
 - [Resumes with images queued until their replies were lost](bugs/bug-resumes-with-images-queued-until-their-replies-were-lost.md)
 - [Retries kept a weak store jammed](bugs/bug-retries-kept-a-weak-store-jammed.md)
 - [Rival publications lost a binding](bugs/bug-rival-publications-lose-a-binding.md)
