@@ -48,10 +48,15 @@ def test_a_node_that_has_taken_over_an_address_is_not_taken_for_the_old_one():
         tell(Handshake(b"the key", BOB), Handshake(b"the key", ANN, "cat").opening())
 
 
-def test_a_release_that_would_ignore_geographies_is_refused():
+@pytest.mark.parametrize("it_calls", [True, False])
+def test_a_release_that_would_ignore_geographies_is_refused(it_calls):
     older = Member("ann", "scheduler", "east", 1, fleet_digest="0123abcd")
+    ours = Handshake(b"the key", BOB, None if it_calls else "ann")
+    theirs = Handshake(b"the key", older, "bob" if it_calls else None)
+    answer = tell(theirs, tell(ours, theirs.opening()) if it_calls else ours.opening())
     with pytest.raises(ProtocolError, match=r"before 0\.4\.0"):
-        tell(Handshake(b"the key", BOB), Handshake(b"the key", older, "bob").opening())
+        tell(ours, answer)
+    assert ours.peer is None
 
 
 def test_another_version_is_named(monkeypatch):

@@ -24,7 +24,7 @@ from lanternfall.protocol.serving import Keep, KvChunk, RemoteBlocks, Render
 from lanternfall.protocol.sizing import Drain, Prices
 from lanternfall.protocol.versions import all_kinds
 from lanternfall.runtime import connection
-from lanternfall.runtime.connection import frame
+from lanternfall.runtime.connection import FrameReader, Handshake, ProtocolError, frame
 from lanternfall.runtime.outbox import MAX_QUEUED_BYTES
 from lanternfall.runtime.rpc import IdleLimits, SocketIO
 from lanternfall_lab.emulation.link_emulator import Emulator
@@ -563,3 +563,21 @@ async def test_a_dial_that_is_cancelled_just_after_its_handshake_leaves_no_conne
     outbox.channel.transport.set_protocol(asyncio.Protocol())  # As with uvloop, its protocol is not told.
     outbox.close()
     await until(lambda: not ann.io.connections)
+
+
+@pytest.mark.parametrize(("uptimes_s", "is_told"), [([0], True), ([600], False), ([600, 0], False)])
+def test_a_node_from_before_geographies_is_told_to_stop_unless_its_kind_was_there_first(uptimes_s, is_told):
+    async def story():
+        io = (await start(member("far"))).io
+        io._caller = dataclasses.replace(io._caller, started_at_s=io.now_s() - 60)
+        for uptime_s in uptimes_s:
+            old = replace(member("old"), fleet_digest="0123abcd")
+            caller = Handshake(io._caller.key, old, "far", started_at_s=io.now_s() - uptime_s)
+            listener = io._accept().handshake
+            hello, proof = FrameReader(2**16).feed(listener.receive(caller.opening()[4:]))
+            caller.receive(bytes(hello))
+            with pytest.raises(ProtocolError, match="a release before"):
+                listener.receive(caller.receive(bytes(proof))[4:])
+        return caller.my_successor
+
+    assert ("no release before 0.4.0" in uvloop.run(story())) == is_told

@@ -163,6 +163,8 @@ class Handshake:
             return b"" if calling else self._greet(self._claimed.name) + frame(self._proof(of_caller=False))
         if not hmac.compare_digest(body, self._proof(of_caller=not calling)):
             raise ProtocolError("the peer does not hold this cluster's secret")
+        if self._claimed.ignores_geos:  # Not sooner, since our greeting may tell it to stop.
+            raise ProtocolError("the peer runs a release before 0.4.0")
         self.peer = self._claimed
         return frame(self._proof(of_caller=True)) if calling else b""
 
@@ -185,8 +187,6 @@ class Handshake:
             raise ProtocolError(f"the peer speaks version {hello.version}, and this node {VERSION}")
         if hello.to != self._me.name or self.calling not in (None, hello.sender.name):
             raise ProtocolError("another node has that address now")
-        if hello.sender.ignores_geos:
-            raise ProtocolError("the peer runs a release before 0.4.0")
         if not models_agree(hello.sender.model_digest, self._me.model_digest):
             raise ProtocolError("the peer has another model, tokenizer or chat template")
         self.my_successor, self.peers_meanings = hello.your_successor, hello.meanings

@@ -47,6 +47,7 @@ log = logging.getLogger(__name__)
 
 # Connections that have not finished the handshake. Beyond this the oldest is dropped.
 _MAX_UNAUTHENTICATED = 1024
+_TOO_OLD = "a cluster that takes no release before 0.4.0"  # The caller prints it as its successor's address.
 _DIAL_ROUND_TRIPS, _DIAL_SLACK_S = 3, 0.2
 _LOOK_UP_S = 1.0
 _MAX_LOOK_UPS = 256
@@ -119,6 +120,7 @@ class SocketIO:
             check=self._require_same_meanings,
         )
         self._marked = self._fleet, meaning_marks(self._fleet)
+        self._is_among_older = False
         self._rivals: set[Member] = set()  # Schedulers with another version of one of this node's models.
         self._outboxes: dict[str, Outbox] = {}
         # Apart, so that tokens never wait behind KV cache. Each of these tables has one connection to a peer.
@@ -447,7 +449,13 @@ class SocketIO:
         """The address of a later node of the caller's name, if we hear one.
 
         One at the caller's own address is dead, though its last words may still be arriving.
+
+        A node from before 0.4.0 could serve bound tenants with its own kind, and obeys no other order to stop.
+        But if one of those was here first, it is this node that is out of place.
         """
+        if caller.member.ignores_geos:
+            self._is_among_older |= not caller.replaces(Start(self.me, self._caller.started_at_s))
+            return "" if self._is_among_older else _TOO_OLD
         for _, start in self._starts_of(caller.member.name):
             is_twin = start.member.address != caller.member.address
             if is_twin and start.replaces(caller) and self.member_list.hears(start.member, monotonic()):
