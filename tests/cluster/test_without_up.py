@@ -132,6 +132,10 @@ def test_a_scheduler_that_the_store_has_dropped_is_named_by_publish_and_serves_w
         assert "may still take a removed key" in bare.publish(without_leaver, "--allow-silent", status=1)
     bare.publish(without_leaver, "--force")
     bare.publish(without_leaver, "--allow-silent")
+    (first,) = without_leaver.tenants
+    narrowed = replace(without_leaver, tenants=(replace(first, models=("lanternfall",)),))
+    for _ in range(2):
+        assert "ignore a new restriction" in bare.publish(narrowed, "--allow-silent", status=1)
 
     bare.stop("store")
     bare.node("scheduler", FIRST, "us-east")

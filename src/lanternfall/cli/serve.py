@@ -423,7 +423,7 @@ def publish(
         Option(
             "--allow-silent",
             envvar="LANTERNFALL_ALLOW_SILENT",
-            help="Exit with 0 though some nodes do not answer, unless one may take a removed key.",
+            help="Exit with 0 though some nodes do not answer, unless one may miss a revocation or restriction.",
         ),
     ] = False,
 ) -> None:
@@ -498,7 +498,8 @@ def publish(
         raise NotDone(f"it is published, but not confirmed by {in_runs(silent)}")
     if done.removes_keys and done.silent_key_checkers and not (check or force):
         raise NotDone(
-            f"it is published, but {in_runs(done.silent_key_checkers)} may still take a removed key"
+            f"it is published, but {in_runs(done.silent_key_checkers)} may still take a removed key, "
+            "or ignore a new restriction"
         )
 
 

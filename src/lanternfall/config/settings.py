@@ -55,7 +55,7 @@ class Settings(Struct, frozen=True):
     # The tenants and the keys that publications have dropped, by which a name that returns gets its id.
     former_tenants: tuple[Tenant, ...] = ()
     is_restored: bool = False  # It came from a backup, so later publications may have been lost.
-    # Keys that have been removed since every scheduler last confirmed a publication.
+    # Keys that have been removed, and `withdrawn_rights`, since every scheduler last confirmed a publication.
     removed_sha256: frozenset[str] = frozenset()
 
     def over(self, fleet: Fleet) -> Fleet:

@@ -84,6 +84,15 @@ class Tenant(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
         is_named = self.may_act_for is True or other.id in self.acted_ids
         return is_named and _is_within(other.geos, self.geos) and _is_within(other.models, self.models)
 
+    def keeps_rights_of(self, before: "Tenant") -> bool:
+        """Whether its keys may still go everywhere, use every model and act for everyone that they could."""
+        acted = (None if each.may_act_for is True else each.acted_ids for each in (before, self))
+        return (
+            _is_within(before.geos, self.geos)
+            and _is_within(before.models, self.models)
+            and _is_within(*acted)
+        )
+
 
 def _is_within(names: Collection[str] | None, limit: Collection[str] | None) -> bool:
     return limit is None or (names is not None and set(names) <= set(limit))

@@ -118,6 +118,20 @@ def keys_of(fleet: Fleet, secret: bytes) -> frozenset[str]:
     return frozenset(key for tenant in with_cluster_key(fleet, secret).tenants for key in tenant.key_sha256)
 
 
+def withdrawn_rights(old: Fleet, new: Fleet) -> set[str]:
+    """Names what a publication restricts. Like a removed key, each must reach every scheduler."""
+    before, everywhere = {tenant.id: tenant for tenant in old.tenants}, old.region_named.keys()
+    tenants = {
+        f"tenant {each.id}" for each in new.tenants if not each.keeps_rights_of(before.get(each.id, each))
+    }
+    return tenants | {
+        f"model {model.name}"
+        for model in new.served_models
+        if (was := old.model_named.get(model.name))
+        and any(was.may_run_in(region) and not model.may_run_in(region) for region in everywhere)
+    }
+
+
 def with_tenant_ids(fleet: Fleet, last: Settings, secret: bytes) -> tuple[Fleet, tuple[Tenant, ...]]:
     """Returns the fleet as it is published after `last`, and the tenants that are then former ones."""
     new, old = (with_cluster_key(each, secret).tenants for each in (fleet, last.over(fleet)))

@@ -44,6 +44,7 @@ from lanternfall.cluster.settings.order import (
     require_known_holders,
     revoking,
     with_tenant_ids,
+    withdrawn_rights,
 )
 from lanternfall.cluster.store.replicas import MAX_MESSAGE_BYTES
 from lanternfall.cluster.store.witness import WitnessedTable
@@ -297,7 +298,8 @@ class _Publisher:
         publication = Publication(0, changes, members, outdated)
         publication.has_pod_doors = fleet.pod_doors or old_fleet.pod_doors
         earlier_keys = keys_of(old_fleet, self._access.secret) | await unconfirmed_removals(old, table)
-        publication.removes_keys = earlier_keys - keys_of(fleet, self._access.secret)
+        withdrawn = withdrawn_rights(old_fleet, fleet)
+        publication.removes_keys = (earlier_keys - keys_of(fleet, self._access.secret)) | withdrawn
         publication.out_of_touch = _schedulers_out_of_touch(old_fleet, fleet, records)
         new_ids = {tenant.id for tenant in fleet.tenants if tenant.id != tenant.name}
         publication.new_ids = sorted(new_ids - {tenant.id for tenant in old_fleet.tenants})
