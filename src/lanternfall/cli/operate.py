@@ -81,6 +81,7 @@ def usage(
     as_json: Json = False,
 ) -> None:
     """Print requests and tokens by hour, tenant and model, as CSV."""
+    from lanternfall.dashboard.corrections import corrected_rows
     from lanternfall.records.usage import Query, Row, read_time_s
 
     everything = Query()
@@ -99,9 +100,9 @@ def usage(
     for hole in export.holes:
         span = f"from {hole.since} to {hole.until}" if hole.until else f"since {hole.since}"
         print(f"Requests that arrived {span} may be missing, since their records may be.", file=sys.stderr)
-    for each in export.corrections:
-        print(f"Add to its row: {msgspec.json.encode(each).decode()}", file=sys.stderr)
-    if not (rows := export.data):
+    if export.corrections:
+        print(f"The rows include {len(export.corrections)} corrections.", file=sys.stderr)
+    if not (rows := corrected_rows(export)):
         print(f"No usage is on record{f' for {tenant}' if tenant else ''} in that time.", file=sys.stderr)
     if as_json:
         print_json(rows)

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from msgspec import Struct
 
 from lanternfall.config.errors import NotDone
+from lanternfall.dashboard.corrections import corrected_rows
 from lanternfall.dashboard.rates import TenantFigures
 from lanternfall.records.usage import Export, Query
 
@@ -76,7 +77,7 @@ async def _sum(pages: UsagePages, query: Query, now_s: float) -> UsageSums:
     sums = UsageSums(query, now_s)
     if query.from_s < query.to_s:
         async for page in pages(query):
-            for row in page.data:
+            for row in corrected_rows(page):
                 sums.requests[row.tenant] += row.requests
                 sums.tokens[row.tenant] += row.prompt_tokens + row.completion_tokens
     return sums
