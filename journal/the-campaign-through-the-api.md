@@ -101,7 +101,7 @@ Of the seeds on the cores, 7,094 had bound requests, and all three failures were
 
 - **A restart that the scheduler had not heard of (714001534, 714200463).** A pod restarted, and answered a latest resume's claim with no tokens. The resolver compares the pod's incarnation with the one in the event id, and its scheduler
   still had the old one. So the pod seemed to have stopped the attempt by itself, which a tenant can arrange. The resume was then held to all that had been sent, which the engine could not repeat. `Replay` should name the pod's incarnation.
-- **A gap in the marks after a regrouping (714002562).** A region changed its trios while the store was away and one recorder was killed. The old trio's marks lack 9.6 s, and one of its recorders has no closing mark. We did not find out why.
+- **A gap in the marks after a regrouping (714002562).** A region changed its trios while the store was away and one recorder was killed. The old trio's marks lack 9.6 s, and one of its recorders has no closing mark. [A node had been removed too early](bugs/bug-a-regrouping-left-a-gap.md).
   Two requests were left in doubt, and one was final late. Both bills are what their clients received.
 - **A hedge that keeps its own successor out (715303614).** A recovery was granted, and its first token never came. It was kept as a hedge, which held three quarters of the memory of the only decode pod. Its successor was declined for memory until the deadline, 47 s later.
 - **Deferred work beside an idle pod (715303307).** The planner drew only prefill pods of one kind, whose only running decoder had been slowed. An idle pod of another kind could have done it all, but was considered only as a decoder, to which no cache could go.

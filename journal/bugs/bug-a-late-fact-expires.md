@@ -24,7 +24,9 @@ A random test of drops, restarts and carried pages broke three drafts:
 - Such a copy is of no use once the page has been carried, so a later request takes a new one.
 - Taking an entry's requests as one span wiped out the lulls between them. Each now counts by itself.
 
-**What is given up.** A request in a gap of under 250 ms, or in a ninth lull, is still not billed. The lesser bill is chosen, and
+**The third fix.** Settlers now keep a trace of each verdict while a trio is silent, which is exact. Retiring the trio ended that, though it might only be cut off. They now go on until it is said to have stopped. Nobody may ever say so, and traces take 17 GB a day at 25,000 requests/s. So they end after 16 times as long as the archive keeps records, when they fill an eighth of it. The test is in `tests/records/test_open_losses.py`.
+
+**What is given up.** After that, a request in a gap of under 250 ms, or in a ninth lull, is still not billed. The lesser bill is chosen, and
 `RecordsCameTooLate` fires. A settler of 0.3.1 forgets the lulls, which also only bills less.
 
 **Test.** `tests/records/test_expiry.py`, for backlogs in any order.

@@ -16,12 +16,14 @@ def is_open(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@pytest.mark.parametrize("apart_ms", [250, pytest.param(100, marks=is_open("It passes for a repeat."))])
-async def test_a_retired_trios_request_is_billed_after_its_neighbours_were_dropped(apart_ms):
-    rig, (first, late, last) = Rig(), neighbours(apart_ms)
+@pytest.mark.parametrize(
+    "away_ms", [60_000, pytest.param(24 * 3600_000, marks=is_open("Traces would fill the store."))]
+)
+async def test_a_retired_trios_request_is_billed_after_its_neighbours_were_dropped(away_ms):
+    rig, (first, late, last) = Rig(), neighbours(100)
     await rig.mark(NOON_MS)
-    await rig.mark(NOON_MS - 60_000, "xyz", "xyz")
-    await Shipper(rig.log).mark(retirement("x+y+z", NOON_MS - 60_000, has_stopped=True))
+    await rig.mark(NOON_MS - away_ms, "xyz", "xyz")
+    await Shipper(rig.log).mark(retirement("x+y+z", NOON_MS - 60_000))
     await rig.ship(first, last)
     await rig.mark(DEADLINE_MS)
     await rig.settle()

@@ -326,10 +326,17 @@ class World:
         for row in export.data:
             numbers = row.requests, row.completion_tokens, row.waived_requests
             bills[row.tenant] = tuple(map(sum, zip(bills[row.tenant], numbers, strict=True)))
+        corrected = defaultdict[str, tuple[int, int]](lambda: (0, 0))
+        for each in export.corrections:
+            requests, tokens = corrected[each.tenant]
+            corrected[each.tenant] = requests + each.requests, tokens + each.completion_tokens
         counted_s = _seconds(export.counted_through) if export.counted_through else -inf
         holes = [(_seconds(each.since), _seconds(each.until) if each.until else inf) for each in export.holes]
         for tenant, call in self.calls.items():
             if (bill := bills[tenant]) == call.bill:
+                wrong += [f"{tenant}'s right bill is corrected by {corrected[tenant]}"] * any(
+                    corrected[tenant]
+                )
                 continue
             said = f"{tenant}, who called at {call.arrived_s:.0f} s, has {bill} and not {call.bill}"
             has_hole = any(first_s <= call.over_s and call.arrived_s <= last_s for first_s, last_s in holes)

@@ -32,11 +32,11 @@ decode_holes = msgspec.msgpack.Decoder(list[Gap]).decode
 def holes_in(coverage: Coverage, oldest_pending_ms: int = FOREVER_MS) -> list[Gap]:
     """One from 0 is no hole. It ends where the marks that are still known begin."""
     gaps = [gap for gap in coverage.gaps() if gap[0] < coverage.newest_ms - _YOUNGEST_MS]
-    gaps += _while_retired(coverage)
+    gaps += (gap for _, gap in while_retired(coverage))
     return sorted({(min(after_ms, oldest_pending_ms - 1), through_ms) for after_ms, through_ms in gaps})
 
 
-def _while_retired(coverage: Coverage) -> Iterator[Gap]:
+def while_retired(coverage: Coverage) -> Iterator[tuple[str, Gap]]:
     """A retired trio may only be cut off, and save more, until it is known to have stopped.
 
     Nobody could say so of one that release 0.4.0 retired, so that is taken to have stopped after a week.
@@ -49,14 +49,17 @@ def _while_retired(coverage: Coverage) -> Iterator[Gap]:
             stops_ms.append(gone_ms)
         end_ms = min([back_ms, *stops_ms])
         if end_ms > retired_ms:
-            yield retired_ms, end_ms
+            yield trio, (retired_ms, end_ms)
 
 
 def holes_of(verdicts: Iterable[Verdict], coverage: Coverage) -> list[Gap]:
     """Returns the arrivals of the requests that may have gone on in a gap which began after them."""
     holes: list[Gap] = []
     if doubted := [each for each in verdicts if each.is_in_doubt and each.status != "completed"]:
-        gaps = [*(gap for gap in coverage.gaps() if gap[1] < FOREVER_MS), *_while_retired(coverage)]
+        gaps = [
+            *(gap for gap in coverage.gaps() if gap[1] < FOREVER_MS),
+            *(gap for _, gap in while_retired(coverage)),
+        ]
         for verdict in doubted:
             legs, arrived_ms = decode_facts(verdict.legs), verdict.arrived_ms
             if any(leg.resumes is not Resumes.NEVER or not leg.ending for leg in legs):

@@ -25,6 +25,7 @@ from lanternfall.records.carriers import Carriers
 from lanternfall.records.checkpoint import Checkpoint, OpenPage
 from lanternfall.records.contests import CallClaim
 from lanternfall.records.facts import Fact, RequestRef, decode_facts, pack
+from lanternfall.records.holes import while_retired
 from lanternfall.records.horizons import NOTHING_COUNTED, Horizon, SchedulerHorizons, thinned, whole_since_ms
 from lanternfall.records.log import PAGE_S, Entry, History, Kind
 from lanternfall.records.marks import FOREVER_MS, Coverage, Gap, decode_mark
@@ -66,6 +67,8 @@ _CARRY_EVERY_MS, _ENTRIES_PER_COPY = 60_000, 8
 _LONG_OUTAGE_MS = 3600_000
 _CATCH_UP_MS = 600_000
 _UNSEEN_LEAD_MS = 3600_000  # Far more than a request in the log can have arrived after the next mark's time.
+# Traces are kept for a retired trio this many times as long as the archive keeps records. They then fill an eighth.
+_TRACES_OUTLAST = 16
 _KEEP_RUNS_MS = 8 * 24 * 3600 * 1000 + MAX_DOUBT_MS  # Longer than a request with no new fact stays pending.
 
 
@@ -116,6 +119,7 @@ class Settler:
             (each.begun_ms for each in self._horizons if each.begun_ms < FOREVER_MS), default=0
         )
         self._carrying: dict[int, _Copies] = {}  # By page.
+        self._archived_ms = FOREVER_MS  # How long the store can keep records.
         self._reached_ms = 0  # No trio has been silent since before this time.
         self.waivers = Waivers(calls, start, carriers)
         self.carriers = self.waivers.carriers
@@ -560,6 +564,10 @@ class Settler:
 
     def entries_to_trace(self, wanted_through: int) -> tuple[int, int]:
         """Returns the entries after one and up to another, whose verdicts keep the store from making that room."""
+        if wanted_ms := max(
+            (each.begun_ms for each in self._horizons if each.through <= wanted_through), default=0
+        ):
+            self._archived_ms = self.now_ms - wanted_ms
         after = self.retention.traced_through
         last = min((wanted_through + self.through) // 2, self._first_open_sequence() - 1)
         return after, last if after < wanted_through else after
@@ -576,6 +584,12 @@ class Settler:
         shipped_ms = (
             self._slowest_ms(self.coverage.whole_through_ms) - _MARKS_LAG_MS if self.now_ms else FOREVER_MS
         )
+        for trio in (trio for trio, gap in while_retired(self.coverage) if gap[1] == FOREVER_MS):
+            heard_ms = min(
+                mark.through_ms or mark.started_ms for mark in self.coverage.last_marks(trio).values()
+            )
+            if self.now_ms - heard_ms < _TRACES_OUTLAST * self._archived_ms:
+                shipped_ms = min(shipped_ms, heard_ms - _MARKS_LAG_MS)
         oldest_ms = min([shipped_ms, *(page.oldest_ms - 1 for page in self.open_pages.values())])
         self.retention.forget(oldest_ms, self._horizons)
 
