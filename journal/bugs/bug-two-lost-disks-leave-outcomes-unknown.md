@@ -15,7 +15,9 @@ that it is in doubt, and bills what it proves.
 expected to fail.
 
 A restore leaves the same kind of gap, since nothing shows whether the lost store had taken a resume after its last copy. The
-gap runs on for about 12 s, because a mark that was on its way to the old store looks like a new one.
+gap ran on for about 12 s, because a mark that was on its way to the old store looks like a new one.
+
+To name the store in each mark would tell them apart, but the log already does. A recorder makes each mark after the last was answered, so its second after the gap is new. That one now ends the gap 3 s after its own time, which allows for the time by which marks trail. The test is the last in `tests/records/test_lost_legs.py`.
 
 ## The exact conditions of the limit
 

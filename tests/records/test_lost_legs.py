@@ -228,3 +228,18 @@ async def test_a_receipt_that_nothing_could_save_counts_if_it_comes_just_after_t
     await rig.mark(NOON_MS + 42_000)
     await rig.settle()
     assert not rig.verdicts()[REF.id].is_in_doubt
+
+
+@pytest.mark.parametrize(("is_new_run", "status"), [(True, "cancelled"), (False, "unknown")])
+async def test_a_hang_up_5_s_after_a_restore_keeps_its_status_unless_the_marks_may_be_older(
+    is_new_run, status
+):
+    rig, restored_ms = Rig(), NOON_MS + 60_000
+    await rig.mark(NOON_MS)
+    rig.store.partitions[0].append(Entry(rig.store.end(0) + 1000, Kind.GAP, 0, b""))
+    for through_ms in [0] * is_new_run + [restored_ms + 1000]:
+        await rig.mark(through_ms, from_ms=restored_ms)
+    await rig.ship(ended(later := request(arrived_ms=restored_ms + 5000), ending="cancelled"))
+    await rig.mark(later.deadline_ms + 60_000, from_ms=restored_ms)
+    await rig.settle()
+    assert rig.verdicts()[later.id].status == status

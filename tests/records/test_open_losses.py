@@ -4,11 +4,10 @@ from contextlib import closing
 
 import pytest
 
-from lanternfall.records.log import Entry, Kind
 from lanternfall.records.roster import retirement
 from lanternfall.records.shipping import Shipper
 from tests.records.recorders import FIRST, STORE, Fleet, running
-from tests.records.rig import DEADLINE_MS, NOON_MS, Rig, ended, request
+from tests.records.rig import DEADLINE_MS, NOON_MS, Rig
 from tests.records.test_expiry import neighbours, requests_billed
 
 
@@ -30,19 +29,6 @@ async def test_a_retired_trios_request_is_billed_after_its_neighbours_were_dropp
     await rig.drop_all()
     await rig.ship(late)
     assert await requests_billed(rig) == 3
-
-
-@pytest.mark.parametrize("after_s", [20, pytest.param(5, marks=is_open("Marks do not name their store."))])
-async def test_a_hang_up_after_a_restore_keeps_its_status(after_s):
-    rig, restored_ms = Rig(), NOON_MS + 60_000
-    await rig.mark(NOON_MS)
-    rig.store.partitions[0].append(Entry(rig.store.end(0) + 1000, Kind.GAP, 0, b""))
-    await rig.start("scheduler-0", restored_ms)
-    await rig.mark(restored_ms + 1000)
-    await rig.ship(ended(later := request(arrived_ms=restored_ms + 1000 * after_s), ending="cancelled"))
-    await rig.mark(later.deadline_ms + 60_000)
-    await rig.settle()
-    assert rig.verdicts()[later.id].status == "cancelled"
 
 
 @pytest.mark.parametrize("is_full", [False, pytest.param(True, marks=is_open("Only a disk is tried."))])

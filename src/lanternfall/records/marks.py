@@ -19,6 +19,7 @@ FOREVER_MS = 2**62
 # Facts reach the log ahead of the marks that speak for them, by at most this much of stamp time. A mark that was
 # on its way when the store was lost is not as far ahead of the others.
 _AHEAD_OF_MARKS_MS = 10_000
+_AHEAD_OF_FRESH_MARKS_MS = 3000  # The time by which a mark trails, and the error of clocks.
 _RESENT_MS = 5000  # A scheduler sends its unsaved ends again more often than this.
 _GAPS_MATTER_MS = 30 * 3600_000  # A request may be resumed for a day, and then waits six hours for a gap.
 _NOTICE_LASTS_MS = 24 * 3600_000  # A trio of the same name may be added again later.
@@ -92,6 +93,7 @@ class CoverageState(Struct, frozen=True, tag=1):
 
     marks: tuple[Mark, ...] = ()
     voids: tuple[Gap, ...] = ()
+    heard_in_void: tuple[tuple[str, str, int], ...] = ()
 
 
 class Coverage:
@@ -100,6 +102,7 @@ class Coverage:
     def __init__(self, marks: Iterable[Mark] = (), voids: Iterable[Gap] = ()) -> None:
         self._voids: list[Gap] = []
         self._newest_ms = 0
+        self._heard_in_void: set[tuple[str, str, int]] = set()  # The runs that have marked since.
         self.starts_ms: dict[str, int] = {}  # When each scheduler last started, and each `run_name` did.
         self._runs: dict[str, dict[tuple[str, str, int], Mark]] = {}
         self._gaps: dict[str, list[Gap]] = {}  # Worked out on demand, for each trio.
@@ -109,10 +112,12 @@ class Coverage:
 
     @classmethod
     def from_state(cls, state: CoverageState) -> "Coverage":
-        return cls(state.marks, state.voids)
+        coverage = cls(state.marks, state.voids)
+        coverage._heard_in_void.update(state.heard_in_void)
+        return coverage
 
     def state(self) -> CoverageState:
-        return CoverageState(tuple(self.marks), tuple(self._voids))
+        return CoverageState(tuple(self.marks), tuple(self._voids), tuple(sorted(self._heard_in_void)))
 
     @property
     def newest_ms(self) -> int:
@@ -181,7 +186,9 @@ class Coverage:
 
         The void runs from where coverage had got to, until a little after the marks next move on. With a backlog
         they are far behind the facts, so it also lasts until the nodes started again, as all do after a restore.
+        A new run's second mark after the loss was made once the log had its first, and so ends the void sooner.
         """
+        self._heard_in_void.clear()
         if not (self._voids and self._voids[-1][1] == FOREVER_MS):
             # A trio that has covered nothing yet has shipped nothing before it started.
             times_ms = [
@@ -197,11 +204,8 @@ class Coverage:
         return [mark for runs in self._runs.values() for mark in runs.values()]
 
     def add(self, mark: Mark) -> None:
-        if self._voids and self._voids[-1][1] == FOREVER_MS:
-            after_ms = self._voids[-1][0]
-            if mark.through_ms > max(self._newest_ms, after_ms + _AHEAD_OF_MARKS_MS):
-                started_ms = max(each.started_ms for each in (mark, *self.marks))
-                self._voids[-1] = after_ms, max(mark.through_ms, started_ms) + _AHEAD_OF_MARKS_MS
+        if self._voids and self._voids[-1][1] > self._newest_ms:
+            self._bound_void(mark)
         if not mark.is_closing:
             self._newest_ms = max(self._newest_ms, mark.through_ms)
         if mark.trio == NO_TRIO and mark.started_ms > self.starts_ms.get(mark.recorder, 0):
@@ -214,6 +218,21 @@ class Coverage:
         if not known or _order(mark) > _order(known):
             runs[mark.key] = mark
             self._gaps.pop(mark.trio, None)
+
+    def _bound_void(self, mark: Mark) -> None:
+        after_ms, end_ms = self._voids[-1]
+        known = self._runs.get(mark.trio, {}).get(mark.key)
+        is_second = mark.key in self._heard_in_void and known and mark.through_ms > known.through_ms
+        is_fresh = is_second and mark.started_ms > after_ms
+        if mark.trio != NO_TRIO:
+            self._heard_in_void.add(mark.key)
+        if mark.through_ms > max(0 if is_fresh else self._newest_ms, after_ms + _AHEAD_OF_MARKS_MS):
+            known_ms = max(
+                mark.through_ms, self._newest_ms, *(each.started_ms for each in (mark, *self.marks))
+            )
+            if is_fresh or end_ms == FOREVER_MS:
+                ahead_ms = _AHEAD_OF_FRESH_MARKS_MS if is_fresh else _AHEAD_OF_MARKS_MS
+                self._voids[-1] = after_ms, min(end_ms, known_ms + ahead_ms)
 
     def gaps(self) -> list[Gap]:
         """Returns the stretches that some trio has not covered, or of which the log has lost entries."""
