@@ -1080,6 +1080,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A reply broke its schema, and completed as good](bugs/bug-a-reply-broke-its-schema.md)
 - [A reply did not wait for the only pod with the plugin to restart](bugs/bug-a-reply-did-not-wait-for-the-plugins-pod.md)
 - [A reserved pod was retired to make way for a need](bugs/bug-a-reserved-pod-made-way-for-a-need.md)
+- [A reserved pool that was made smaller kept its extra machines](bugs/bug-a-reserved-pool-stayed-over-its-count.md)
 - [A controller that restarted retired the only large pod](bugs/bug-a-restarted-controller-forgot-needs.md)
 - [A pod that had restarted passed for one that had stopped the attempt](bugs/bug-a-restarted-pod-passed-for-one-that-had-stopped-the-attempt.md)
 - [After a restore that lost a chunk of calls, their further tries were billed again](bugs/bug-a-restore-forgets-billed-calls.md)
@@ -1096,6 +1097,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A rollback forgot that a trio had stopped](bugs/bug-a-rollback-forgot-that-a-trio-had-stopped.md)
 - [A scheduler forgot what only lost disks had](bugs/bug-a-scheduler-forgot-what-only-lost-disks-had.md)
 - [A scheduler stayed on a dead trunk](bugs/bug-a-scheduler-stayed-on-a-dead-trunk.md)
+- [A fleet's second model got `503` just after it was published](bugs/bug-a-second-model-could-not-be-waited-for.md)
 - [Requests in a slow backlog were never billed](bugs/bug-a-slow-backlog-was-never-billed.md)
 - [A store leader with a slow disk kept its lead](bugs/bug-a-slow-leader-keeps-its-lead.md)
 - [A store node with a slow disk was given a partition's lead again and again](bugs/bug-a-slow-node-is-given-the-lead-again.md)
@@ -1203,8 +1205,10 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The roll from 0.4.0 restarted a bound tenant's only pod](bugs/bug-the-upgrading-roll-took-a-geos-last-pod.md)
 - [Thousands of orders stopped the controller](bugs/bug-thousands-of-orders-stopped-the-controller.md)
 - [Two store disks that are rolled back, and a third that is damaged, can deny confirmed writes](bugs/bug-three-bad-disks-deny-writes.md)
+- [Three ways for a need to starve in a full fleet](bugs/bug-three-ways-for-a-need-to-starve.md)
 - [Throttled requests were refused beside idle prefill servers](bugs/bug-throttled-requests-left-servers-idle.md)
 - [The trial of seeds passed by luck](bugs/bug-trial-of-seeds-passes-by-luck.md)
+- [Bound requests missed their deadlines while their models took turns](bugs/bug-turns-ignored-deadlines.md)
 - [Two resumes that were open at once both completed, with other tokens](bugs/bug-two-open-resumes-both-completed.md)
 - [Two different replies shared one branch](bugs/bug-two-replies-shared-one-branch.md)
 - [Unlike servers refused or failed what one of them could serve](bugs/bug-unlike-servers-refused-what-they-could-serve.md)

@@ -63,6 +63,5 @@ Those days have no bound tenant and one size of memory, so a need seldom binds. 
 
 ## What is left
 
-- Turns inside a geography go by the time waited, and not by deadline. Beginning a turn only while a request waits changed nothing on eight seeds without faults, which served 72 of 91 patient requests either way.
 - A pod that a need relies on stays in a dear pool until the dealer happens to give its model another.
 - The planner compares memory in `routing/constraints.py`, by the same figures but not through `can_serve`, since it needs the limit of each urgency.

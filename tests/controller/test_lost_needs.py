@@ -16,7 +16,6 @@ from lanternfall_lab.fuzz.stage import Stage
 from lanternfall_lab.fuzz.traffic import Ask
 from tests.controller.test_bound_demand import bind
 from tests.controller.test_dealer import SERVERS, dealt
-from tests.known_issues import failing
 from tests.scheduler.rig import memory_of, text
 
 LARGE = Pool(name="large", market="spot", pods=1, max_pods=3)
@@ -124,7 +123,7 @@ def test_a_scheduler_knows_which_pods_cannot_read_their_notices_until_they_can()
         assert scheduler.demand.pods_that_miss_notices() == expected
 
 
-@pytest.mark.parametrize("names", ["ab", failing("a")])
+@pytest.mark.parametrize("names", ["ab", "a"])
 def test_a_model_can_be_waited_for_as_soon_as_it_is_published(names):
     fleet = replace(fleet_of(LARGE), models=tuple(Model(name=name) for name in names))
     stage = Stage(fleet, Cores(), 0)

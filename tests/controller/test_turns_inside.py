@@ -15,12 +15,9 @@ from lanternfall_lab.fuzz.models import (
 from lanternfall_lab.fuzz.stage import Stage
 from lanternfall_lab.fuzz.traffic import Ask, words
 from lanternfall_lab.policies import cores_for
-from tests.known_issues import failing
 
 
-@pytest.mark.parametrize(
-    "seed", [*[SEEDS_OF_BOUND_MODELS[n] for n in (1, 3, 4)], failing(SEEDS_OF_BOUND_MODELS[6])]
-)
+@pytest.mark.parametrize("seed", [SEEDS_OF_BOUND_MODELS[n] for n in (1, 3, 4, 6)])
 def test_most_bound_requests_are_served_while_their_models_take_turns(seed):
     fleet = draw_bound_models_fleet(Random(f"fleet {seed}"))
     stage, clients = Stage(fleet, cores_for("lanternfall"), seed), []
@@ -34,7 +31,7 @@ def test_most_bound_requests_are_served_while_their_models_take_turns(seed):
     assert sum(each.outcome == each.ask.finish_reason for each in bound) > len(bound) / 2
 
 
-@pytest.mark.parametrize("deadlines_s", [(200, 400), failing((400, 200))], ids=str)
+@pytest.mark.parametrize("deadlines_s", [(200, 400), (400, 200)], ids=str)
 def test_the_earliest_deadline_has_the_first_turn(deadlines_s):
     """Loading takes 120 s, so both can be served in that order, and in no other."""
     region = Region(name="eu", cloud="aws", geo="eu", prefill_pods=0, decode_pods=1, max_pods=1, schedulers=1)

@@ -56,12 +56,12 @@ class BoundRates:
         self._rates: dict[tuple[str, frozenset[str]], _Rate] = {}  # By model and regions.
         self._since_s = math.inf
         self._needs: dict[Need, _Rate] = {}  # These count the pods that its streams fill, each second.
-        self._stalled: dict[str, tuple[float, dict[Need, float]]] = {}  # By scheduler: its last report.
+        self._reports: dict[str, tuple[float, dict[Need, BoundDemand]]] = {}  # By scheduler: when, and what.
 
     def note(self, now_s: float, scheduler: str, demands: Iterable[BoundDemand]) -> None:
         self._since_s = min(self._since_s, now_s - 1.0)
         rows = {Need(each.model, each.regions, each.memory_blocks): each for each in demands}
-        self._stalled[scheduler] = now_s, {need: each.stalled_pods for need, each in rows.items()}
+        self._reports[scheduler] = now_s, rows
         for need, each in rows.items():
             asked_s = now_s - each.age_s
             filled = self._needs.setdefault(need, _Rate(asked_s))
@@ -75,7 +75,7 @@ class BoundRates:
 
     def needs(self, now_s: float) -> dict[Need, Reported]:
         self._needs = {need: rate for need, rate in self._needs.items() if now_s - rate.asked_s < WANTED_S}
-        self._stalled = {name: last for name, last in self._stalled.items() if now_s - last[0] < FRESH_S}
+        self._reports = {name: last for name, last in self._reports.items() if now_s - last[0] < FRESH_S}
         filled = {need: rate.per_s(now_s) for need, rate in self._needs.items()}
         whole: dict[str, float] = defaultdict(lambda: 1e-9)
         for need, pods in filled.items():
@@ -83,11 +83,20 @@ class BoundRates:
         return {
             need: Reported(
                 now_s - rate.asked_s,
-                sum([pods.get(need, 0.0) for _, pods in self._stalled.values()]),
+                sum([rows[need].stalled_pods for _, rows in self._reports.values() if need in rows]),
                 filled[need] / whole[need.model] * bool(need.memory_blocks),
             )
             for need, rate in self._needs.items()
         }
+
+    def due_s(self, now_s: float) -> dict[Need, float]:
+        """Returns the time until each need's first deadline that a new pod could still meet."""
+        due_s: dict[Need, float] = {}
+        for heard_s, rows in self._reports.values():
+            for need, row in rows.items() if now_s - heard_s < FRESH_S else ():
+                if row.due_s:
+                    due_s[need] = min(heard_s + row.due_s - now_s, due_s.get(need, math.inf))
+        return due_s
 
     def bounds(
         self, now_s: float, offered_per_s: dict[str, float], regions: list[str], serving: Vector

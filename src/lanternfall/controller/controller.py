@@ -33,7 +33,7 @@ from lanternfall.controller.reconciler import Reconciler
 from lanternfall.controller.sharing import Weights
 from lanternfall.controller.telemetry import Silence, Telemetry
 from lanternfall.protocol.lease import Lease
-from lanternfall.protocol.needs import least_blocks, may_run
+from lanternfall.protocol.needs import chooses_models, least_blocks, may_run
 from lanternfall.protocol.node import ClusterConfig, Member, Node, NodeIO, StoreEntry
 from lanternfall.protocol.sizing import (
     Demand,
@@ -197,7 +197,7 @@ class Leader:
             needed=cover.pools_needed(),
         )
         plan, memory = self._sizer.decide(observation, state.sizer_memory)
-        self._may_deal = plan.pools is None and _chooses_models(fleet)
+        self._may_deal = plan.pools is None and chooses_models(fleet)
         self._may_rent = self._may_deal and not plan.is_fixed
         regions = [region for region in fleet.regions if region.name not in listing.unseen]
         sizes = {region.name: self._observer.bound(region, plan.sizes[region.name]) for region in regions}
@@ -319,11 +319,6 @@ class Leader:
         key = self._inventory.cell_of.get(pod)
         cell = self._telemetry.cells.get(key) if key else None
         return self._io.rng.choice(cell.witnesses(now_s)) if cell else self._telemetry.witness_of(now_s, pod)
-
-
-def _chooses_models(fleet: Fleet) -> bool:
-    """Engines that the fleet file lists by URL are started by the operator, with the operator's models."""
-    return fleet.rents_engines or not fleet.has_real_engines
 
 
 def _may_record(fleet: Fleet, pod: Rented) -> bool:
@@ -483,7 +478,7 @@ class Controller(Node):
 
     def _publish(self, leader: Leader) -> None:
         # With one model, no pod means that the whole fleet is down, and clients should hear that at once.
-        deals = _chooses_models(self.config.fleet) and len(self.config.fleet.model_named) > 1
+        deals = chooses_models(self.config.fleet) and len(self.config.fleet.model_named) > 1
         prices = replace(
             leader.state.prices, term=leader.state.term, deals=deals, changing_in=leader.changing_in()
         )

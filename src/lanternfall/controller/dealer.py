@@ -30,7 +30,7 @@ from lanternfall.controller.turns import (
     unpooled,
     with_room_inside,
 )
-from lanternfall.protocol.needs import WANTED_S, Need, may_run
+from lanternfall.protocol.needs import WANTED_S, Need, loading_s, may_run
 from lanternfall.protocol.sizing import PodRole
 
 # How far a rise is projected, for the present and for later. The first covers seeing it and making a quick change.
@@ -113,6 +113,11 @@ class Dealer:
             bounds=telemetry.bound_rates.bounds(now_s, offered_per_s, self._regions, movable),
             barred=None if allowed.all() else 1 - allowed,
         )
+        self._loads_left = {
+            (need.model, *[name in (need.regions or self._regions) for name in self._regions]): due_s
+            / loading_s(fleet)
+            for need, due_s in telemetry.bound_rates.due_s(now_s).items()
+        }
         self._wanted = self._later  # Before any model is left out.
         self._rows = np.flatnonzero(fewest > 0)  # Of the candidates.
         self._candidates = self._candidates_for_turns(fleet, now_s)
@@ -139,6 +144,7 @@ class Dealer:
             running_requests=np.array([running[name] for name in names]),
             waited_s=np.array([each.waited_s for each in forecasts]),
             is_its_turn=is_loading | (has_pod & has_just_waited),
+            loads_left=np.array([self._loads_left.get((n, *[1] * len(self._regions)), 0.0) for n in names]),
         )
 
     def _bounds_in_turn(self, added_pods: int) -> list[Bound]:
@@ -153,6 +159,9 @@ class Dealer:
             running_requests=np.zeros(len(bounds)),
             waited_s=np.array([each.waited_s for each in bounds]),
             is_its_turn=is_loading | np.array([0 < each.served_s < _TURN_S for each in bounds], bool),
+            loads_left=np.array(
+                [self._loads_left.get((self._models[b.row], *b.inside), 0.0) for b in bounds]
+            ),
         )
         return with_room_inside(bounds, claimants, (table.movable + table.fixed).sum(axis=0) + added_pods)
 
@@ -164,9 +173,14 @@ class Dealer:
         must_have = np.maximum(self._candidates.must_have, np.isin(self._rows, [b.row for b in bounds]))
         candidates = replace(self._candidates, must_have=must_have)
         rows = self._rows[left_out(candidates, held.sum() + added_pods, table.lanes)].tolist()
+        waiting = {each.row for each in table.bounds} - {each.row for each in bounds}
+        # If all of its requests wait for a turn inside, a pod would be of no use to it, or be another's turn.
+        is_all_bound = np.array(
+            [r in waiting and self._is_all_bound(self._models[r]) for r in self._rows], bool
+        )
+        rows += [row for row in self._rows[is_all_bound & (must_have == 0)].tolist() if row not in rows]
         stays[rows] = 0
         # One that waits for a turn inside may lose its only pod for a while, or two such could never trade places.
-        waiting = {each.row for each in table.bounds} - {each.row for each in bounds}
         yields = np.isin(self._rows, list(waiting)) & (must_have == 0) & (held[self._rows] == 1)
         yields &= ~candidates.is_its_turn
         fewest = table.fewest * stays
@@ -180,6 +194,9 @@ class Dealer:
             bounds=bounds,
         )
         return without, rows
+
+    def _is_all_bound(self, model: str) -> bool:
+        return self._now_s - self._telemetry.popularity.of(model).asked_anywhere_s >= WANTED_S
 
     def changes(self, is_needed: Callable[[Rented], object]) -> list[Change]:
         """Returns the pods that should change model now."""
@@ -253,7 +270,7 @@ class Dealer:
             forecast, is_whole = telemetry.popularity.of(need.model), need == Need(need.model)
             inside = np.array([name in (need.regions or self._regions) for name in self._regions], float)
             pods = kept = int(self._wanted.fewest[row]) if is_whole else 1
-            if is_whole and row < self._listed and self._now_s - forecast.asked_anywhere_s >= WANTED_S:
+            if is_whole and row < self._listed and self._is_all_bound(need.model):
                 pods = kept = self._floors[row]  # A pod that none of its requests can use is not owed.
             if (
                 row >= self._listed

@@ -33,6 +33,8 @@ class Claims:
     running_requests: Vector
     waited_s: Vector  # By all of its requests together, since it last had a pod.
     is_its_turn: Mask  # While its pod loads, and until those that waited have been placed.
+    # How many loads of a model would end before its first deadline that one can meet, or 0 if it has none.
+    loads_left: Vector
 
 
 @dataclass(frozen=True)
@@ -96,7 +98,16 @@ def claims_s(models: Claims) -> Vector:
     """A model takes another's pod once its requests have waited for as long as the other's then would.
 
     Waiting only adds up, so even the rarest gets its turn. One that is twice as busy need not wait at all.
+    One whose requests can sit out another turn lends its claim to one whose requests cannot.
     """
     would_wait_s = models.offered_per_s * _AWAY_S**2 / 2 + models.running_requests * _AWAY_S
     own_s = np.where(models.has_pod, would_wait_s, np.maximum(models.waited_s, would_wait_s / 2))
-    return np.where(models.is_its_turn, np.inf, own_s)
+    claims = np.where(models.is_its_turn, np.inf, own_s)
+    # One that keeps being asked for with deadlines that no load can meet must still have its turn.
+    may_lend = (models.loads_left > 0) | (models.waited_s < _AWAY_S)
+    waiting = np.flatnonzero(may_lend & ~models.has_pod & ~models.is_its_turn)
+    ranked = waiting[np.argsort(-claims[waiting], kind="stable")]
+    is_urgent = (models.loads_left[ranked] > 0) & (models.loads_left[ranked] < 2)
+    claims[ranked[np.argsort(~is_urgent, kind="stable")]] = claims[ranked]
+    claims[ranked[is_urgent]] += 1e-3  # Requests that came together have equal claims.
+    return claims

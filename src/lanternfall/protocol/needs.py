@@ -6,6 +6,7 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.tokens import memory_blocks
 
 WANTED_S = 300.0  # A need keeps a pod for this long after its last request, unless it must take turns.
+_COLD_LOAD_S = 120.0
 
 
 class Need(NamedTuple):
@@ -34,6 +35,16 @@ def least_blocks(fleet: Fleet) -> int:
     """The memory of the smallest pod that any pool could rent."""
     pools = [pool for region in fleet.regions for pool in region.pool_named.values()]
     return min([memory_blocks(fleet.profiles[pool.profile]) for pool in pools], default=0)
+
+
+def chooses_models(fleet: Fleet) -> bool:
+    """Engines that the fleet file lists by URL are started by the operator, with the operator's models."""
+    return fleet.rents_engines or not fleet.has_real_engines
+
+
+def loading_s(fleet: Fleet) -> float:
+    """How long a pod takes to serve a model that its region lacks."""
+    return max(fleet.boot_s, _COLD_LOAD_S)
 
 
 def may_run(fleet: Fleet, model: str, region: str) -> bool:

@@ -104,6 +104,9 @@ class BoundDemand(Struct, frozen=True, array_like=True, gc=False):
     open_pods: Quantity = (
         0.0  # What its other streams would fill, with no prefix shared, if pods differ in memory.
     )
+    due_s: Quantity = (
+        0.0  # Until the first deadline that a new pod could still meet, of those that wait for one.
+    )
 
 
 class ModelDemand(Struct, frozen=True, array_like=True, gc=False):

@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 from math import inf
 
-from lanternfall.protocol.needs import WANTED_S, Need, least_blocks
+from lanternfall.protocol.needs import WANTED_S, Need, least_blocks, loading_s
 from lanternfall.protocol.sizing import (
     FRESH_S,
     AskRoster,
@@ -34,6 +34,7 @@ class _Asked:
     offered: int = 0
     stalled_pods: float = 0.0
     open_pods: float = 0.0
+    due_s: float = 0.0
 
 
 class DemandReporter:
@@ -137,6 +138,14 @@ class DemandReporter:
             for residency in pool.unserved.take_unserved():
                 asked = needs[Need(model, residency.regions if residency else ())]
                 asked.offered = asked.offered or 1
+            for residency, deadline_s in pool.unserved.deadlines_s():
+                asked = needs[Need(model, residency.regions if residency else ())]
+                if (
+                    loading_s(self._node.config.fleet)
+                    < (due_s := deadline_s - self._io.now_s())
+                    < (asked.due_s or inf)
+                ):
+                    asked.due_s = due_s
         for request, stream in self._sequencer.by_request.items():
             pool, is_stalled = stream.pool, not stream.live and _is_stalled(stream)
             if not (is_stalled or request.residency or pool.has_sizes):
@@ -158,7 +167,9 @@ class DemandReporter:
         for need, at_s in (self.needed_s | dict.fromkeys(needs, now_s)).items():
             asked = needs.get(need) or _Asked()
             counts = asked.offered * bool(need.regions), need.memory_blocks, asked.stalled_pods
-            rows.append(BoundDemand(need.model, need.regions, *counts, now_s - at_s, asked.open_pods))
+            rows.append(
+                BoundDemand(need.model, need.regions, *counts, now_s - at_s, asked.open_pods, asked.due_s)
+            )
         return tuple(rows)
 
     def _sees_serving(self, name: str) -> bool:

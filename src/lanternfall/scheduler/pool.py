@@ -11,7 +11,7 @@ from operator import attrgetter
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.models import ModelSpec
-from lanternfall.protocol.needs import Need
+from lanternfall.protocol.needs import Need, chooses_models
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.residency import Residency
 from lanternfall.protocol.serving import DrainStreams, Urgency, room_tokens_in
@@ -96,6 +96,10 @@ class Pool:
         self.availability = Availability(node.io, state)
         self.unserved = UnservedQueue(node.io, self.availability, shared.fleet_state.regions)
         promises_s = [each.unserved.promised_until_s for each in shared.pools.values()]
+        if shared.pools and chooses_models(
+            node.config.fleet
+        ):  # With one model, only its regions had promises.
+            promises_s += [each.expects_pod_until_s for each in shared.fleet_state.regions.values()]
         self.unserved.promised_until_s = max(promises_s, default=-inf)  # A new model is dealt pods too.
         self.reachability = shared.reachability
         self._io = node.io

@@ -354,7 +354,7 @@ class EngineRendering:
         is_over = asyncio.Event()
         pool = self._scheduler.pools.get(ask.model)
         if pool and pool.unserved.join(
-            tenant, is_over.set, lambda: not (connection.closing or is_over.is_set()), ask.residency
+            tenant, is_over.set, lambda: not (connection.closing or is_over.is_set()), ask.residency, within_s
         ):
             try:
                 await asyncio.wait_for(is_over.wait(), within_s)

@@ -24,6 +24,7 @@ class _Waiter(NamedTuple):
     release: Callable[[], None]
     is_wanted: Callable[[], bool]
     residency: Residency | None
+    deadline_s: float
 
 
 class UnservedQueue:
@@ -44,6 +45,7 @@ class UnservedQueue:
         release: Callable[[], None],
         is_wanted: Callable[[], bool],
         residency: Residency | None = None,
+        within_s: float = inf,
     ) -> bool:
         """Returns whether the request may wait. If so, `release` is called once, when it has no more reason to."""
         if not self._availability.has_pods(residency):
@@ -55,13 +57,16 @@ class UnservedQueue:
             return False
         if not self._waiters:
             self._io.call_at(self._io.now_s() + _POLL_S, self._poll)
-        self._waiters.append(_Waiter(tenant, release, is_wanted, residency))
+        self._waiters.append(_Waiter(tenant, release, is_wanted, residency, self._io.now_s() + within_s))
         return True
 
     def take_unserved(self) -> set[Residency | None]:
         """Where a server is wanted, by those that wait and by those that were refused since the last call."""
         asked, self._asked = self._asked, set()
         return asked | {each.residency for each in self._waiters}
+
+    def deadlines_s(self) -> list[tuple[Residency | None, float]]:
+        return [(each.residency, each.deadline_s) for each in self._waiters]
 
     def _makes_room(self, tenant: str) -> bool:
         """Releases the newest request of the tenant with the most, which will find no place when it asks again."""
@@ -89,7 +94,7 @@ class UnservedQueue:
         residencies = {each.residency for each in self._waiters}
         places = {each: 0 if self._is_server_coming(each) else _RELEASED_AT_ONCE for each in residencies}
         for _ in range(len(self._waiters)):
-            _, release, is_wanted, residency = waiter = self._waiters.popleft()
+            _, release, is_wanted, residency, _ = waiter = self._waiters.popleft()
             if places[residency] > 0 or not is_wanted():
                 places[residency] -= is_wanted()
                 self._io.call_at(now_s, release)

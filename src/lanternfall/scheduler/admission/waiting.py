@@ -172,7 +172,11 @@ class WaitingRoom:
                 self._place(stream)
 
         if has_joined := self._pool.unserved.join(
-            stream.request.tenant, release, lambda: self._sequencer.holds(stream), stream.request.residency
+            stream.request.tenant,
+            release,
+            lambda: self._sequencer.holds(stream),
+            stream.request.residency,
+            stream.request.deadline_s - self._io.now_s(),
         ):
             self._late_queue.pop(stream, None)
         return has_joined
