@@ -1114,6 +1114,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [In a full fleet, a bound request stayed without a pod](bugs/bug-a-useless-pod-held-the-last-place.md)
 - [A whole tool call in plain JSON was reported as cut](bugs/bug-a-whole-json-call-is-called-cut.md)
 - [A woken relay dropped its own tokens](bugs/bug-a-woken-relay-dropped-its-own-tokens.md)
+- [`publish --allow-silent` succeeded though a silent scheduler would ignore a new binding](bugs/bug-allow-silent-excused-a-new-binding.md)
 - [A smaller pool that was added took the only large pod](bugs/bug-an-added-small-pool-took-the-large-pod.md)
 - [An ample deadline was called too short](bugs/bug-an-ample-deadline-was-called-too-short.md)
 - [An archive of unsettled records filled every store disk, and the store stopped for good](bugs/bug-an-archive-filled-the-stores-disks.md)
@@ -1121,6 +1122,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [An engine's first grammar decided which schemas were enforced](bugs/bug-an-engines-first-grammar-decided-what-was-enforced.md)
 - [An export of usage paid for everyone's streams](bugs/bug-an-export-paid-for-everyones-streams.md)
 - [One old backup with no manifest failed a sound restore](bugs/bug-an-old-backup-without-a-manifest-failed-a-restore.md)
+- [Nodes of 0.3.1 could join, and served a bound tenant outside](bugs/bug-an-old-node-joins-and-ignores-residency.md)
 - [An unstreamed call that could not be recorded got `504`](bugs/bug-an-unrecorded-call-got-504.md)
 - [An upgrade could leave a hole from 1969](bugs/bug-an-upgrade-could-leave-a-hole-from-1969.md)
 - [The example for Azure's prices could print that of Windows](bugs/bug-azure-price-is-that-of-windows.md)
@@ -1203,6 +1205,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The SDK slept through the deadline after a `429`](bugs/bug-the-sdk-slept-through-the-deadline.md)
 - [Our client ignored the SDK's `data_residency`](bugs/bug-the-sdks-data-residency-was-ignored.md)
 - [The roll from 0.4.0 restarted a bound tenant's only pod](bugs/bug-the-upgrading-roll-took-a-geos-last-pod.md)
+- [`lanternfall usage` and the dashboard left corrections out](bugs/bug-the-usage-command-left-corrections-out.md)
 - [Thousands of orders stopped the controller](bugs/bug-thousands-of-orders-stopped-the-controller.md)
 - [Two store disks that are rolled back, and a third that is damaged, can deny confirmed writes](bugs/bug-three-bad-disks-deny-writes.md)
 - [Three ways for a need to starve in a full fleet](bugs/bug-three-ways-for-a-need-to-starve.md)

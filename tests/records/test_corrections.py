@@ -6,6 +6,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.api.usage import usage_body
 from lanternfall.records import corrections, usage
 from lanternfall.records.corrections import NO_BILL, Rebill, save_rebills
 from lanternfall.records.log import Kind
@@ -70,3 +71,22 @@ async def test_a_settler_copies_its_corrections_into_the_log():
         await rig.settle()
     (copy,) = rig.store.pages[Kind.TRACES, 0]
     assert [each.request_id for each in spares_in(copy.body).rebills] == [request(1).id]
+
+
+async def test_many_corrections_are_exported_in_short_turns(monkeypatch):
+    def counted(work):
+        def call(*given, **named):
+            done[-1] += 1
+            return work(*given, **named)
+
+        return call
+
+    rig, done = Rig(), [0]
+    await save_rebills(rig.table, [refund(n, NOON_MS + 100 * n) for n in range(20_000)])
+    monkeypatch.setattr(corrections, "replace", counted(replace))
+    monkeypatch.setattr(usage, "Correction", counted(usage.Correction))
+    making = asyncio.ensure_future(usage_body(rig.table, Query()))
+    while not making.done():
+        done.append(0)
+        await asyncio.sleep(0)
+    assert making.result().count(b"request_id") == 20_000 and sum(done) == 40_000 and max(done) < 3000

@@ -11,8 +11,8 @@ of their time of arrival. So a few take one key, no value outgrows the store, an
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Iterable
-from operator import attrgetter
+from collections.abc import AsyncIterator, Iterable
+from itertools import chain
 from zlib import crc32
 
 import msgspec
@@ -119,29 +119,34 @@ async def read_rebills(
 
     async def read(place: tuple[int, str]) -> list[Rebill]:
         hour, prefix = place
-        found = await _read_tree(table, trees[hour][prefix] or await table.keys_under(prefix))
-        return [each for each in found if _listed_hour(each) == hour and tenant in (None, each.tenant)]
+        return [
+            each
+            async for each in _changes_in(table, trees[hour][prefix] or await table.keys_under(prefix))
+            if _listed_hour(each) == hour and tenant in (None, each.tenant)
+        ]
 
     listed: list[Rebill] = []
     for batch in in_batches(sorted(trees), lambda hour: sum(map(len, trees[hour].values())), _KEYS_AT_ONCE):
         if len(listed) >= enough:
             return listed, batch[0]
         places = [(hour, prefix) for hour in batch for prefix in sorted(trees[hour])]
-        listed += (each for some in await map_concurrently(read, places) for each in some)
+        for some in await map_concurrently(read, places, _KEYS_AT_ONCE):
+            listed += some
     return listed, None
 
 
-async def _read_tree(table: Table, keys: list[str]) -> list[Rebill]:
-    """Returns those that change a bill. Each starts from what the one before it left."""
+async def _changes_in(table: Table, keys: list[str]) -> AsyncIterator[Rebill]:
+    """Each starts from what the one before it left. It works in short turns, for its node serves streams."""
     keys = sorted(key for key in keys if not key.rpartition(".")[2].startswith(_OF_HOUR))
-    stored: list[Rebill] = []
+    by_turn = defaultdict[int, list[Rebill]](list)
     for entry in await map_concurrently(table.get, keys):
-        stored += _decode(entry.value)
+        for each in _decode(entry.value):
+            by_turn[each.turn].append(each)
         await asyncio.sleep(0)
-    changes, lasts = list[Rebill](), dict[str, Rebill]()
-    for each in sorted(stored, key=attrgetter("turn")):
-        last, lasts[each.request_id] = lasts.get(each.request_id), each
-        change = replace(each, before=last.after) if last else each
-        if change.before != change.after:
-            changes.append(change)
-    return changes
+    bills: dict[str, Amounts] = {}
+    for count, each in enumerate(chain.from_iterable(by_turn[turn] for turn in sorted(by_turn)), 1):
+        before, bills[each.request_id] = bills.get(each.request_id, each.before), each.after
+        if before != each.after:
+            yield replace(each, before=before)
+        if not count % _IN_A_KEY:
+            await asyncio.sleep(0)

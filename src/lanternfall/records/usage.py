@@ -13,7 +13,7 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
 from datetime import UTC, datetime
-from functools import partial
+from functools import lru_cache, partial
 from operator import attrgetter, sub
 from typing import NamedTuple
 
@@ -376,5 +376,6 @@ def _hour_in(key: str) -> int:
     return 24 * int(day) + int(hour)
 
 
+@lru_cache(maxsize=64)
 def _written(at_s: int) -> str:
     return datetime.fromtimestamp(at_s, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
