@@ -179,6 +179,8 @@ def _final(client: Client) -> Iterator[str]:
     if client.ending == "resume_mismatch" and status == "completed" and not may_have_failed:
         yield "untrue: an error is on record as completed"
     if is_in_doubt and excuses.may_have_rival(client):
+        if status == "completed" and billed not in map(len, replies_to(client)):
+            yield "untrue: the reply on record is no engine's"
         return
     if client.ending == "completed" and "prompt_tokens_details" in (client.usage or {}):
         told_hit, billed_hit = hit_in(client.usage), hit_in(final["usage"])

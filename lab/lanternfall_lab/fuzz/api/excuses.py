@@ -52,7 +52,10 @@ def was_overtaken(client: Client) -> bool:
 
 def came_back_too_late(client: Client) -> bool:
     """Whether its completed reply's copies were gone, and it resumed when that completion may have been final."""
-    return client.id in client.world.witness.unkept and client.connections[-1].event_age_s >= _LATEST_FOR_S
+    last = client.connections[-1]
+    return (
+        client.id in client.world.witness.unkept and last.event_age_s >= _LATEST_FOR_S and not last.is_latest
+    )
 
 
 def _lost_an_attempt(client: Client) -> bool:
