@@ -25,7 +25,7 @@ Three other designs were built as prototypes on the schedulers' buckets, in virt
 
 Dividing also refused every prompt of a sixth of the limit. It and the next design refuse a tenant that has tokens, which is worse than the bug. The last holds a burst only while nothing fails, and makes new requests wait in a partition, which the third promise rules out. It would also add a round trip to every limited request outside the owner's region, and need a new exchange between releases, so it was not taken beyond the prototype at first.
 
-**The fix for a burst** is that last design, without most of its cost. All schedulers together may spend a tenth of a bucket a second unheard, which is six times its refill, so steady traffic asks nobody. A prompt beyond that is claimed at the limit's arbiter, which a hash chooses. The request is placed and prefilled meanwhile, and only its acceptance waits. The arbiter keeps only the last 3 s of claims, each with its sender's own level, so it needs no hand-over, and a lone sender is never refused. A silent arbiter is waited for once, for 0.5 s at most, and then not until it answers again.
+**The fix for a burst** is that last design, without most of its cost. All schedulers together may spend a tenth of a bucket a second unheard, which is six times its refill, so steady traffic asks nobody. A prompt beyond that is claimed at the limit's arbiter, which a hash chooses. The request is placed and prefilled meanwhile, and only its acceptance waits. The arbiter keeps only the last 3 s of claims, each with its sender's own level, so it needs no hand-over, and a lone sender is never refused. A second arbiter hears each claim too, and decides if the first is silent. A silent one is waited for once, for 0.5 s at most, and then not until it answers again.
 
 **Test.** `tests/cluster/tenants/test_limits_through_restarts.py`, `test_debts.py` beside it, and `tests/api/test_shared_port.py`. For bursts, `tests/api/test_token_claims.py`.
 
@@ -33,4 +33,4 @@ Dividing also refused every prompt of a sixth of the limit. It and the next desi
 
 ## The exact conditions of the limit
 
-**While a limit's arbiter is out of reach, a burst at N schedulers can take N times a tenant's tokens a minute.** The tenant then waits out the debt. Each side of a partition also allows the whole limit. Set `max_streams` or `max_requests_per_s` too, to bound a burst. *Why:* Schedulers admit without asking each other, so that each side of a partition can serve.
+**While both of a limit's arbiters are out of reach, a burst at N schedulers can take N times a tenant's tokens a minute.** The tenant then waits out the debt. Each side of a partition also allows the whole limit. Set `max_streams` or `max_requests_per_s` too, to bound a burst. *Why:* Schedulers admit without asking each other, so that each side of a partition can serve.

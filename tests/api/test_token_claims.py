@@ -6,7 +6,7 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.api.peers import arbiter_of
+from lanternfall.api.peers import arbiters_of
 from lanternfall.protocol.peers import ClaimTokens
 from lanternfall.protocol.reply import Refusal
 from tests.api.rig import FLEET, RigNode, tenant
@@ -14,13 +14,13 @@ from tests.api.test_token_limits import asking
 
 pytestmark = pytest.mark.virtual_time
 LIMIT, NAMES = 20_000, "abcd"
-ARBITER = arbiter_of(repr(("ada", "", LIMIT)), NAMES)
+RANKED = arbiters_of(repr(("ada", "", LIMIT)), NAMES, len(NAMES))
 
 
 @pytest.fixture
 async def sites(rig):
-    """Their scripted cores send each other no reports. The arbiter is last."""
-    started = [await rig.start(name) for name in sorted(NAMES, key=ARBITER.__eq__)]
+    """Their scripted cores send each other no reports. The arbiter is last, after its second."""
+    started = [await rig.start(name) for name in reversed(RANKED)]
     for site in started:
         site.core.reconfigure(replace(FLEET, tenants=(tenant("ada", max_tokens_per_min=LIMIT),)))
     return started
@@ -63,6 +63,11 @@ async def test_a_burst_at_several_schedulers_takes_only_one_bucket(sites, tokens
     assert not any(site.core.jobs for site in sites)
 
 
+async def test_so_does_one_that_comes_just_as_the_arbiter_is_lost(rig, sites):
+    rig.kill(sites.pop())
+    assert LIMIT - 1000 <= 1000 * sum(each.is_success for each in await burst(sites, 1000)) <= 1.25 * LIMIT
+
+
 @pytest.mark.parametrize("at", [0, -1])
 async def test_a_burst_at_one_scheduler_has_the_whole_bucket(sites, at):
     assert all(each.is_success for each in await burst([sites[at]], 999))
@@ -92,7 +97,7 @@ async def test_steady_traffic_at_the_limit_claims_nothing(sites, claims):
     assert not claims
 
 
-async def test_a_silent_arbiter_delays_one_request_and_refuses_none(sites, claims):
+async def test_silent_arbiters_delay_one_request_and_refuse_none(sites, claims):
     async def took_s():
         began_s = time.monotonic()
         assert (await sites[0].run(asking(1000, 1))).response.is_success

@@ -4,6 +4,7 @@ import asyncio
 import random
 from collections.abc import Callable, Iterable
 from hashlib import blake2s
+from heapq import nlargest
 from typing import Generic, Protocol, TypeVar
 
 from lanternfall.protocol.message import Message
@@ -18,9 +19,9 @@ class Answer(Protocol):
 A = TypeVar("A", bound=Answer)
 
 
-def arbiter_of(key: str, names: Iterable[str]) -> str:
-    """Every scheduler chooses the same name, and still does when any other name comes or goes."""
-    return max(names, key=lambda name: blake2s(f"{key} {name}".encode()).digest(), default="")
+def arbiters_of(key: str, names: Iterable[str], count: int) -> list[str]:
+    """Every scheduler chooses the same names, and still does when any other name comes or goes."""
+    return nlargest(count, names, key=lambda name: blake2s(f"{key} {name}".encode()).digest())
 
 
 class Questions(Generic[A]):

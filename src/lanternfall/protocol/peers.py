@@ -53,6 +53,7 @@ class ClaimTokens(Message, tag="ClaimTokens"):
 class TellTokens(Message, tag="TellTokens"):
     question: Id
     wait_s: Seconds  # Until the prompt fits, or 0 if it is granted.
+    arbiter: str = ""
 
 
 class KeepReply(Message, tag="KeepReply"):

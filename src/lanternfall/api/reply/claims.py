@@ -12,7 +12,7 @@ from collections import OrderedDict
 from collections.abc import Callable
 from contextlib import suppress
 
-from lanternfall.api.peers import Questions, arbiter_of
+from lanternfall.api.peers import Questions, arbiters_of
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.peers import ClaimCompletion, TellCompletion
 from lanternfall.records.facts import Fact
@@ -70,7 +70,7 @@ class EndingClaims:
                 if first != own.leg:
                     return False
         others = [name for name in self._node.names_of("scheduler") if not is_page_of(own.request.page, name)]
-        answers = await self._ask({arbiter_of(own.request.id, others)}, own, _WITNESS_S)
+        answers = await self._ask(set(arbiters_of(own.request.id, others, 1)), own, _WITNESS_S)
         return all(each.leg == own.leg for each in answers.values())
 
     async def _claim(self, own: Fact) -> int | None:

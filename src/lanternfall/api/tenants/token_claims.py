@@ -5,7 +5,7 @@ bucket unheard. A prompt beyond that is claimed at the limit's arbiter, one sche
 The request is placed and prefilled meanwhile, and only its acceptance waits.
 
 The arbiter keeps no bucket, only the last few seconds' claims, so any scheduler can take its place at once.
-While it is silent, every claim is granted without a wait.
+A second one hears each claim too, and decides while the first is silent. If both are, every claim is granted.
 """
 
 import time
@@ -14,7 +14,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from lanternfall.api.peers import Questions, arbiter_of
+from lanternfall.api.peers import Questions, arbiters_of
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.peers import ClaimTokens, TellTokens
 from lanternfall.protocol.tenants import TokenLimit
@@ -58,13 +58,19 @@ class TokenClaims:
 
     async def wait_s(self, claim: ClaimTokens, left_s: float) -> float:
         """Returns how long its tenant must wait before that prompt fits. At 0 it is granted."""
-        me, arbiter = self._node.io.me.name, arbiter_of(repr(claim.limit), self._node.names_of("scheduler"))
-        if arbiter == me:
-            answers = {me: self._answer(me, claim)}
-        else:
-            within_s = 0.0 if arbiter in self._questions.silent else min(_MAX_WAIT_S, left_s / 4)
-            answers = await self._questions.ask([arbiter], lambda n: replace(claim, question=n), within_s)
-        if not (wait_s := answers[arbiter].wait_s if arbiter in answers else 0.0):
+        me, arbiters = (
+            self._node.io.me.name,
+            arbiters_of(repr(claim.limit), self._node.names_of("scheduler"), 2),
+        )
+        own = {me: self._answer(me, claim)} if me in arbiters else {}
+        awaited = next((each for each in arbiters if each not in self._questions.silent), me)
+        answers = own | await self._questions.ask(
+            arbiters,
+            lambda number: replace(claim, question=number),
+            0.0 if awaited == me else min(_MAX_WAIT_S, left_s / 4),
+            lambda answer: answer.arbiter == awaited,
+        )
+        if not (wait_s := next((answers[each].wait_s for each in arbiters if each in answers), 0.0)):
             self._spent.discard(claim.limit)
         return wait_s
 
@@ -82,4 +88,4 @@ class TokenClaims:
         self._granted[claim.limit] = granted if wait_s else claims
         if len(self._granted) > _MAX_LIMITS:
             del self._granted[next(iter(self._granted))]
-        return TellTokens(claim.question, wait_s)
+        return TellTokens(claim.question, wait_s, self._node.io.me.name)
