@@ -23,6 +23,8 @@ defaults, and caught a penalty of 0.001.
 A resume that finds its attempt gone takes the tokens from the pod, or else from its client's text, if that gives the
 digest in its event id. Without either it cannot be continued, since a digest cannot give the tokens back.
 
+An engine may sample two tokens where its tokenizer would make one, so the text is not always enough. A client can therefore ask for each event's token ids in a comment, which costs about seven bytes a token, and send them back in a header. Ours does. If it sends nothing back, no node that is left has the tokens, so only saving each one before it is sent could help.
+
 Nor can it if a record shows that more was sent than its client has, as is usual when a connection breaks. `X-Is-Latest`
 could excuse that, but the request would then have two replies on record, and a later resume or its usage could take the
 wrong one.
@@ -36,4 +38,4 @@ pod's start.
 
 **Known issue.** On an engine that does not repeat itself, a sampled stream with no seed still ends with
 `resume_mismatch` if its pod is lost while its client has no connection, unless no event is known to have been lost on
-the way, and the client sends back its text, as ours does, and that tokenises as it was made.
+the way, and the client sends back its text, and that tokenises as it was made, or its token ids, as ours does.

@@ -450,12 +450,16 @@ def test_events_are_the_same_however_their_line_ends_are_divided(size_bytes):
     assert b"".join(passed) == sent.replace(b"\r", b"")
 
 
-def test_the_text_of_a_long_reply_is_kept_for_its_resume():
+@pytest.mark.parametrize("names_tokens", [False, True])
+def test_the_text_of_a_long_reply_is_kept_for_its_resume(names_tokens):
     events, written = PlainEvents(), []
     for number in range(3000):
-        event = b'id: r.%x.1.0.f\ndata: {"choices":[{"text":"%d "}]}\n\n' % (number, number)
+        event = b'id: r.%x.1.0.f\ndata: {"choices":[{"text":"%d "}]}\n' % (number, number)
+        event += b":t %d\n\n" % number if names_tokens else b"\n"
         if number % 7:
             assert events.shortcut(written.append, b"%x\r\n%b\r\n" % (len(event), event))
         else:
-            events.plain(events.sift(event))
+            written.append(events.plain(events.sift(event)))
     assert events.delivered_text().split() == list(map(str, range(3000)))
+    assert memoryview(events.delivered_tokens()).cast("I").tolist() == list(range(3000 * names_tokens))
+    assert b":t" not in b"".join(written)

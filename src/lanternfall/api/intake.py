@@ -100,6 +100,7 @@ class ParsedRequest(msgspec.Struct, eq=False):
     # Orders a request's connections as their client sent them, whichever arrived first. The first has -1.
     tries_known: int
     held_bytes: int  # What its stream keeps of the request, beyond the few kilobytes that any stream takes.
+    names_tokens: bool = False  # Its events have token ids, since its text may not tokenise as it was made.
 
 
 class _ReplyTerms(msgspec.Struct):
@@ -391,6 +392,7 @@ class Preprocessor:
             has_events=options.stream or is_resumable,
             repeats_reply=options.stream and dialect.repeats_reply,
             tries_known=max(resume_token.stem.rank, tries) if resume_token else -1,
+            names_tokens=terms.is_sampled and is_resumable and b"x-name-tokens" in headers,
             held_bytes=len(tokens) + len(image_chat) + max(extra_bytes - _USUAL_EXTRA_BYTES, 0),
         )
 
@@ -455,7 +457,8 @@ class Preprocessor:
         spent_s = (signed_id.deadline_ms - signed_id.arrived_ms - token.allowed_ms(arrived_ms)) / 1000
         digest_key = self._id_signer.digest_key(signed_id.id)
         resume = Resume(token.position, token.digest, digest_key, token.stem.plan.decode_pod, spent_s)
-        delivered = self._delivered(http.headers.get(b"x-delivered-text", b""), options, model)
+        if not resume.matches(delivered := _named_tokens(http.headers.get(b"x-delivered-tokens", b""))):
+            delivered = self._delivered(http.headers.get(b"x-delivered-text", b""), options, model)
         return replace(resume, tokens=delivered) if resume.matches(delivered) else resume
 
     def _other_prompts(
@@ -554,6 +557,13 @@ class Preprocessor:
         event_id = http.headers.get(b"last-event-id")
         tag = model_tag_in(event_id) if event_id else None
         return None if tag is None else self._models.for_resume(tag)
+
+
+def _named_tokens(header: bytes) -> bytes:
+    with suppress(ValueError, zlib.error):
+        packed = zlib.decompressobj().decompress(b64decode(header), _MAX_DELIVERED_TEXT_BYTES)
+        return packed if len(packed) % TOKEN_BYTES == 0 else b""
+    return b""
 
 
 def _first_that_parses(

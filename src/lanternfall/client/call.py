@@ -28,6 +28,7 @@ from lanternfall.client.endpoints import (
     delivered_text_header,
     is_worth_moving,
     last_try_s,
+    packed_header,
     with_field,
     with_patience_s,
 )
@@ -49,7 +50,7 @@ _PROXIED_WAIT_S = 9.6  # Behind a proxy, an upload and a wait at admission are b
 _MIN_TRY_S = 0.15  # With less than this left of the caller's timeout, another try would only be hung up on.
 _TOO_SHORT = b'"deadline_too_short"'
 _SHUT_IN_S = 3.0
-_OF_THE_BODY = (b"content-", b"transfer-encoding", b"expect", b"connection", b"x-delivered-text")
+_OF_THE_BODY = (b"content-", b"transfer-encoding", b"expect", b"connection", b"x-delivered-")
 STOCK_TIMEOUTS_S = {"connect": 5.0}  # The stock SDKs wait this long for a look-up and a connection.
 
 
@@ -237,6 +238,8 @@ class Call:
             )
             if ask.is_batch and ask.is_streamed:
                 headers[b"X-Resumable-Prompts"] = b"%d" % self._may_add_to_body
+            elif ask.is_streamed:
+                headers[b"X-Name-Tokens"] = b"1"
             headers[b"X-Call-Key"] = ask.headers.get(b"x-call-key") or tries.key
             if tries.unanswered:
                 headers[b"X-Sent-Before"] = b"%d" % tries.unanswered
@@ -266,7 +269,9 @@ class Call:
             headers[b"X-Follows-Hints"] = b"1"
         self._is_bare = bool(ask.body) and not endpoint.takes(self._geos)
         if self._is_bare:
-            return headers | dict.fromkeys(ask.headers.keys() & {b"x-delivered-text"}, b""), b""
+            return headers | dict.fromkeys(
+                ask.headers.keys() & {b"x-delivered-text", b"x-delivered-tokens"}, b""
+            ), b""
         return headers, self._ask_to_resume(headers) if self.sieve.event_id else ask.body
 
     def _ask_to_resume(self, headers: dict[bytes, bytes]) -> bytes:
@@ -281,6 +286,8 @@ class Call:
         text = self.sieve.delivered_text() if self.ask.is_streamed else ""
         if header := delivered_text_header(text):
             headers[b"X-Delivered-Text"] = header.encode()
+        if tokens := packed_header(self.sieve.delivered_tokens()):
+            headers[b"X-Delivered-Tokens"] = tokens.encode()
         self._has_text_in_body = bool(text) and not header and self._may_add_to_body
         return with_field(self.ask.body, b"delivered_text", text) if self._has_text_in_body else self.ask.body
 

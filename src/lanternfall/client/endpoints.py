@@ -62,8 +62,12 @@ _MAX_HEADER_BYTES = 8000  # Proxies commonly refuse a header line of over 8 KiB.
 
 def delivered_text_header(text: str) -> str | None:
     """`X-Delivered-Text` for a resume. If the stream's pod is lost too, it saves decoding the reply again."""
-    header = b64encode(zlib.compress(text.encode(errors="replace"))).decode()
-    return header if text and len(header) <= _MAX_HEADER_BYTES else None
+    return packed_header(text.encode(errors="replace"))
+
+
+def packed_header(data: bytes) -> str | None:
+    header = b64encode(zlib.compress(data)).decode()
+    return header if data and len(header) <= _MAX_HEADER_BYTES else None
 
 
 def with_field(body: bytes, name: bytes, value: object) -> bytes:

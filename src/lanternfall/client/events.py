@@ -2,6 +2,7 @@
 
 import json
 import re
+from array import array
 from typing import Any
 
 from lanternfall.client.batches import BatchPlaces, place_of
@@ -29,6 +30,7 @@ SHUT_IN_ERROR = {
     "code": "no_scheduler",
 }
 SPOILED = "the answer does not go on from `Last-Event-ID`, which a proxy may have dropped."
+_TOKEN_IDS = re.compile(rb'(?:\n:t |"token_ids":\[)([\d,]+)')
 _HINT = re.compile(rb"^: move-to ([!-~]+)\n", re.MULTILINE)
 
 
@@ -129,6 +131,7 @@ class EventSieve:
         self.is_spoiled = False
         self._has_finish_reason = False
         self._text, self._delivered = "", list[bytes]()  # All that was passed on. Only a resume reads them.
+        self._tokens = array("I")
         self.begin_connection(b"")
 
     def begin_connection(self, resumed_from: bytes) -> None:
@@ -146,13 +149,23 @@ class EventSieve:
         return self._partial[-1:] not in b"\n"
 
     def delivered_text(self) -> str:
-        self._text, self._delivered = self._text + text_of(self._delivered), []
+        self._read_delivered()
         return self._text
+
+    def delivered_tokens(self) -> bytes:
+        """Those that its events have named, packed."""
+        self._read_delivered()
+        return self._tokens.tobytes()
+
+    def _read_delivered(self) -> None:
+        if named := b",".join(_TOKEN_IDS.findall(b"".join(self._delivered))):
+            self._tokens.extend(map(int, named.split(b",")))
+        self._text, self._delivered = self._text + text_of(self._delivered), []
 
     def _keep(self, events: bytes) -> None:
         self._delivered.append(events)
         if len(self._delivered) > _MAX_EVENTS_KEPT:
-            self.delivered_text()
+            self._read_delivered()
 
     def _events_ended_by(self, data: bytes) -> list[bytes]:
         """Only the last two bytes of an unfinished event are read again, since one may take thousands of reads."""

@@ -12,7 +12,7 @@ from lanternfall.client.events import EventSieve, fields_of
 _OWN_LINES = (b"id:", b"status:", b":")
 # One HTTP chunk that is one event, whose id says that the reply goes on. Nearly every read is one.
 _ORDINARY = re.compile(
-    rb'[0-9a-f]+\r\nid: (.*\.0\.[0-9a-f]+)\n((?:event: .*\n)?data: \{(?!"error").*\n\n)\r\n'
+    rb'[0-9a-f]+\r\nid: (.*\.0\.[0-9a-f]+)\n((?:event: .*\n)?data: \{(?!"error").*\n)(:t .*\n)?\n\r\n'
 ).fullmatch
 
 
@@ -31,10 +31,10 @@ class PlainEvents(EventSieve):
         """Does all that `plain` and both connections would, for an ordinary chunk. Returns whether it was one."""
         if not (ordinary := _ORDINARY(chunk)):
             return False
-        self.event_id, event = ordinary.groups()
-        write(b"%x\r\n%b\r\n" % (len(event), event))
+        self.event_id, event, tokens = ordinary.groups(b"")
+        write(b"%x\r\n%b\n\r\n" % (len(event) + 1, event))
         self._count += 1
-        self._keep(event)
+        self._keep(event + tokens)
         return True
 
     def keep_alive(self) -> bytes:

@@ -8,6 +8,8 @@ import pytest
 
 from lanternfall.api import errors
 from lanternfall.api.intake import Preprocessor
+from lanternfall.client.endpoints import packed_header
+from lanternfall.client.events import EventSieve
 from lanternfall_lab.emulation.fake_vllm import FakeVllm, reply_to
 from tests.api.rig import Heard, completion, eventually
 from tests.engine.vllm.test_real_engine_paths import Rig
@@ -145,6 +147,21 @@ async def test_plain_sampling_outlives_its_scheduler_and_its_pod_together(rig, m
     other = rig.engines[1 - number]
     assert (again.tokens, again.ending, len(heard.tokens + again.tokens)) == (other.replies[-1], "length", 40)
     assert other.calls[-1]["prompt"] == BODY["prompt"] + heard.tokens
+
+
+@pytest.mark.parametrize("has_token_ids", [False, True])
+async def test_so_it_does_with_its_token_ids_though_its_text_tokenises_otherwise(rig, has_token_ids):
+    rig.set_all(repeats_itself=False, token_s=0.02)
+    site, sieve, body = await rig.start(), EventSieve(), BODY | {"return_token_ids": has_token_ids}
+    heard = await (await site.open(body, x_name_tokens="1")).until(lambda heard: len(heard.marks) > 3)
+    number = int(bool(rig.engines[1].calls))
+    lose_scheduler(rig, site)
+    sieve.sift((await heard.until(lambda heard: heard.raw.endswith(b"\n\n"))).raw)
+    tokens = sieve.delivered_tokens()
+    headers = {"x_is_latest": "1", "x_delivered_tokens": packed_header(tokens)}
+    again = await resume_without_its_pod(rig, number, sieve.event_id.decode(), body, **headers)
+    assert again.ending == "length"
+    assert rig.engines[1 - number].calls[-1]["prompt"] == BODY["prompt"] + array("I", tokens).tolist()
 
 
 async def test_plain_sampling_outlives_its_pod_and_events_that_were_lost_on_the_way(rig, monkeypatch):

@@ -27,6 +27,12 @@ class EventResponse(Protocol):
     def end_events(self, data: bytes) -> None: ...
 
 
+def _with_tokens(pattern: bytes) -> bytes:
+    """Ends an event with a comment that has its token ids, unless its data has them. A number must come last."""
+    has_room = pattern.count(HOLE) == 1 and pattern.endswith(b"}\n\n") and NUMBER not in pattern
+    return b"%b:t %b\n\n" % (pattern[:-1], HOLE) if has_room else pattern
+
+
 class EventWriter:
     """Writes one reply's events. Its `sse_encoder` holds the position and digest of all that has been sent."""
 
@@ -41,6 +47,7 @@ class EventWriter:
         self._response = shared or connection
         self._connection = connection
         self._parsed = parsed
+        self._names_tokens = parsed.names_tokens
         self._id_signer = id_signer
         self._digest_key = id_signer.digest_key(parsed.request.id)
         self._stem: Stem | None = None
@@ -76,7 +83,9 @@ class EventWriter:
         """Lets `write_rows` write events of that pattern by itself, if nothing here needs to see them."""
         connection = self._connection
         if pattern and connection.chunked and not (connection.congested or self._preamble):
-            self.sse_encoder.pattern = self._id_line + pattern
+            self.sse_encoder.pattern = self._id_line + (
+                _with_tokens(pattern) if self._names_tokens else pattern
+            )
             self.sse_encoder.transport = connection.transport
         else:
             self.sse_encoder.transport = None
@@ -84,7 +93,8 @@ class EventWriter:
     def event(self, frame: Frame, tokens: "array[int]", end: int) -> bytes:
         """Returns the event's bytes. From now on its tokens count as sent."""
         self.sse_encoder.transport, self._end = None, end
-        self.sse_encoder.pattern = self._id_line + frame.pattern
+        pattern = _with_tokens(frame.pattern) if self._names_tokens and tokens else frame.pattern
+        self.sse_encoder.pattern = self._id_line + pattern
         before, self._preamble = self._preamble + (frame.before and self._numbered(frame.before)), b""
         return before + self.sse_encoder.event(tokens, frame.filling, end, time.monotonic())
 
