@@ -1214,6 +1214,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Bound requests missed their deadlines while their models took turns](bugs/bug-turns-ignored-deadlines.md)
 - [Two resumes that were open at once both completed, with other tokens](bugs/bug-two-open-resumes-both-completed.md)
 - [Two different replies shared one branch](bugs/bug-two-replies-shared-one-branch.md)
+- [`lanternfall_unfinished_total` seemed one short](bugs/bug-unfinished-total-seemed-one-short.md)
 - [Unlike servers refused or failed what one of them could serve](bugs/bug-unlike-servers-refused-what-they-could-serve.md)
 - [`up --engine` refused images for a model that takes them](bugs/bug-up-says-a-vision-model-takes-only-text.md)
 - [An upgrade took a URL's short list of flags for all of them](bugs/bug-upgrade-takes-a-short-list-of-flags-for-all.md)

@@ -88,8 +88,9 @@ class SdkCall(Call):
         sieve.event_id = tries.event_id
         super().__init__(ask, client, tries, sieve, request.extensions.get("timeout", {}))
         self._request, path = request, request.url.raw_path
-        roots = [root for root in map(root_of, client.endpoints.all) if path.startswith(root + b"/")]
-        self._path = path.removeprefix(max(roots, key=len, default=b""))
+        self._path = path.removeprefix(
+            next((root for root in client.roots if path.startswith(root + b"/")), b"")
+        )
         self.has_failed = self._has_slot = self._is_overdue = False
 
     @property

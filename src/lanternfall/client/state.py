@@ -4,11 +4,13 @@ import math
 import secrets
 from collections import deque
 from dataclasses import dataclass, field
+from functools import cached_property
 from time import monotonic
 from weakref import WeakValueDictionary
 
 from lanternfall.client.endpoints import ClientTimeouts, Endpoints
 from lanternfall.client.geos import Bindings
+from lanternfall.client.probes import root_of
 from lanternfall.client.silence import Pulse
 
 _BUSY_FOR_S = 1.0  # How long the link counts as full after slow progress.
@@ -34,6 +36,11 @@ class ClientState:
     due_s: deque[float] = field(default_factory=deque)  # The near deadlines of streams that have broken.
     _busy_s: float = 0.0
     _acked_s: float = -math.inf
+
+    @cached_property
+    def roots(self) -> list[bytes]:
+        """The paths that its schedulers are served under, the longest first."""
+        return sorted(set(map(root_of, self.endpoints.all)), key=len, reverse=True)
 
     @property
     def is_link_full(self) -> bool:
