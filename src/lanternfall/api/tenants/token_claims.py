@@ -23,7 +23,6 @@ from lanternfall.scheduler.admission.token_buckets import BUCKET_S
 _MAX_WAIT_S = 0.5
 _UNHEARD_SHARE = 0.1  # Of a bucket, in each second, at all schedulers together. That is six times its refill.
 _HEARD_BY_S = 3.0
-_MAX_LIMITS = 10_000
 
 
 @dataclass(slots=True)
@@ -37,8 +36,8 @@ class TokenClaims:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._questions = Questions(node, TellTokens)
-        self._second = 0
-        self._unclaimed_s: dict[TokenLimit, float] = {}  # What was spent here in that second.
+        self._is_forgetting = False
+        self._unclaimed_s: dict[TokenLimit, float] = {}  # What was spent here in this second.
         self._spent: set[TokenLimit] = set()  # Those whose shares the arbiter has yet to count.
         self._granted: dict[TokenLimit, list[_Granted]] = {}  # As their arbiter, in order of time.
         node.handlers[ClaimTokens] = lambda sender, claim: node.io.send(sender, self._answer(sender, claim))
@@ -47,8 +46,7 @@ class TokenClaims:
         """Returns the claim for a prompt, unless it fits this scheduler's share. `used_s` is without it."""
         if (schedulers := len(self._node.names_of("scheduler"))) < 2:
             return None
-        if (second := int(time.monotonic())) != self._second:
-            self._second, self._unclaimed_s, self._spent = second, {}, set()
+        self._forget_later()
         asked_s, unclaimed_s = BUCKET_S * tokens / limit[2], self._unclaimed_s.pop(limit, 0.0)
         if unclaimed_s + asked_s <= _UNHEARD_SHARE * BUCKET_S / schedulers and limit not in self._spent:
             self._unclaimed_s[limit] = unclaimed_s + asked_s
@@ -76,7 +74,7 @@ class TokenClaims:
 
     def _answer(self, sender: str, claim: ClaimTokens) -> TellTokens:
         now_s = time.monotonic()
-        granted = [each for each in self._granted.pop(claim.limit, ()) if each.at_s > now_s - _HEARD_BY_S]
+        granted = [each for each in self._granted.get(claim.limit, ()) if each.at_s > now_s - _HEARD_BY_S]
         claims = [*granted, _Granted(now_s, sender, claim)]
         whole_at_s = -inf
         for each in claims:  # Its sender's level may or may not include the earlier claims.
@@ -86,6 +84,19 @@ class TokenClaims:
         is_alone = all(each.sender == sender for each in granted)
         wait_s = 0.0 if is_alone else max(whole_at_s - now_s - BUCKET_S, 0.0)
         self._granted[claim.limit] = granted if wait_s else claims
-        if len(self._granted) > _MAX_LIMITS:
-            del self._granted[next(iter(self._granted))]
+        self._forget_later()
         return TellTokens(claim.question, wait_s, self._node.io.me.name)
+
+    def _forget_later(self) -> None:
+        if not self._is_forgetting:
+            self._is_forgetting = True
+            self._node.io.call_at(self._node.io.now_s() + 1.0, self._forget)
+
+    def _forget(self) -> None:
+        since_s = time.monotonic() - _HEARD_BY_S
+        self._granted = {
+            limit: each for limit, each in self._granted.items() if each and each[-1].at_s > since_s
+        }
+        self._is_forgetting, self._unclaimed_s, self._spent = False, {}, set()
+        if self._granted:
+            self._forget_later()
