@@ -34,9 +34,11 @@ with one to the same prompt.
 
 **Two probes that need no grammar.** The engine spells the ids among which added tokens lie. With `--enable-scale-out`, its derender route also parses a tool call as its own template writes it. Both are compared as the image's reply is, since another release may answer otherwise. On vLLM they told `hermes` from `qwen3_coder`, and one renamed token.
 
+**The forced call came back.** A pod now forces a call before any client's grammar on an engine with a tool parser, so that probe no longer decides anything. An engine with no parser rejects it. Its first 16 tokens show how the parser's grammar spells a call, with no `--enable-scale-out`. The examination then waits for the engine's first compilation, and a client that calls such an engine directly finds its backend settled.
+
 ## What no probe can show
 
-- **A parser, without `--enable-scale-out`.** A stock engine then parses only what it generates, and only a grammar makes it generate a given text.
+- **Two parsers with one grammar, or a model that always reasons, without `--enable-scale-out`.** A stock engine then parses only what it generates, and its grammar waits for the reasoning to end.
 - **An engine that is never idle.** In half precision its logprobs move with its batch, as far as slightly other weights would move them. So a sound engine and a wrong one can give the same answers, and to refuse one is to refuse both.
 - **A setting that acts only on some input,** such as a logits processor. Any finite set of probes misses one.
 - **`trust=1`** is the operator's word in place of these probes.

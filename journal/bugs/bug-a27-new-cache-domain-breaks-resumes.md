@@ -35,6 +35,8 @@ tenant's thread from about 100 KB, or 7 KB. With real engines it is twice that, 
 
 **Given up.** A search of 30 s in every zone was built and undone. It takes 1,320 renderings, and a model that tested it on vLLM saw 11 of 12 resumes of long chats time out, which the narrower search serves in 2 s. With the likeliest zones first, the others would still take that long. No search helps if the scheduler lacks the engine's template. To refuse such templates would stop every request of a fleet that works, to spare a rare resume an explicit error.
 
+**Later.** The search now reaches 30 s, which is as long as a pod waits for a rendering, but only in the two likeliest zones. That adds 40 renderings for a template that prints seconds. vLLM passes a template only JSON values, so no request can replace its `strftime_now` with a fixed clock, and the rest stays open.
+
 ## The exact conditions of the limit
 
-**A resume can get `400` if a real model's chat template prints minutes or seconds.** It happens if the engine rendered the request over 10 s after it arrived (1 s, if its time zone is neither UTC nor the scheduler's), or the fleet file has another template than the engine. Take the time of day out of the template. *Why:* The prompt is then different each time that it is rendered.
+**A resume can get `400` if a real model's chat template prints minutes or seconds.** It happens if the engine rendered the request over 30 s after it arrived (1 s, if its time zone is neither UTC nor the scheduler's), or the fleet file has another template than the engine. Take the time of day out of the template. *Why:* The prompt is then different each time that it is rendered.

@@ -17,3 +17,5 @@
 **Cost.** One more call for each such reply with hidden reasoning. An engine that drains gracefully fails the probe too, so that reply is made again elsewhere, and fails if there is no other engine. That stays listed.
 
 **Later.** With the plugin, an unstreamed chat now asks for its reasoning and hides it in the pod, as a stream does. So it has its token ids, and is neither thrown away nor reported as cut. On a stock engine, only `include_reasoning: false` makes a grammar apply from the first token, and that hides the ids. Two other signs of an EOS were considered. The engine's count of aborts also rises with each probe that a draining engine turns away. To name the EOS in `stop_token_ids` shows it as the `stop_reason`, but only with `ignore_eos`, which would let a reply run past any EOS that the pod does not know.
+
+**Later still.** We had assumed that any chat with tools may have a grammar. In vLLM 0.32 an optional tool has one only if it is strict, with `parallel_tool_calls: false`, under `--tool-strict-level`, or with GLM's parser. So where the pod knows the engine's flags, it now asks a stock engine for the reasoning of any other chat, and has its token ids. That also lets it read the end of such a call after a stop sequence. After a call that was `required`, vLLM's ending is true, so that needs no probe. What is left is an optional call under a grammar, whose answer is the same bytes whether it ended or was aborted.

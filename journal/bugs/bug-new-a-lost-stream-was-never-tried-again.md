@@ -31,3 +31,5 @@ On vLLM the tester's case now gave the exact reply in two runs of two, after gap
 **Later still.** A silent call no longer waits for the engine to be empty. It is watched once the engine counts no more requests than the streams that are flowing, since it cannot then be among them. `test_so_is_a_whole_reply_if_the_engine_counts_only_the_streams_that_flow` shows that.
 
 **Given up.** Beside another silent call, or another client's, the counts do not say which call is lost, or that any is. The attempt to do without the counts, above, failed sound streams. To send a second copy beside the first was not built: it needs memory that a busy pod has promised to others, and it would double every long unstreamed reply on an engine with no fault.
+
+**Without the counts of requests.** Two other signs need none. An engine takes calls in order, so a call that has given no token for 14 s, and that a later probe passes, is made again 4 s later. That costs a sound call little, since its chunks stay cached, and the wait grows as before. A stream that has begun is owed a token at each step unless it is preempted, and `vllm:num_preemptions_total` says whether any was. So it is made again if it has been silent for 30 s, that count has stood still since before its last token, and a probe passes it. That wait is long, since a proxy may buffer a stream that could not be made again. Both xfails now pass, and `test_so_may_one_that_it_has_preempted_for_any_time` guards the case on which the earlier attempt failed. Neither rule was run on vLLM with a proxy. An unstreamed passthrough has neither sign, and a call with images or an adapter may rightly be passed, so those stay as they were.

@@ -15,3 +15,5 @@
 **Test.** `tests/engine/vllm/test_two_agents.py::test_a_sampled_passthrough_on_a_cpu_engine_outlives_one_of_two_agents`, which is expected to fail.
 
 **Cost.** None.
+
+**Why the agents do not divide a step.** Each could keep its prompts within half of a step's budget, and prefill long ones in pieces. But an engine has two agents mostly during an upgrade, and one of 0.4.0 keeps to no such rule, nor does any other client. One long prompt of theirs just ahead of a seeded one kills the engine. No request can forbid vLLM to split its prefill, so from outside the engine a seed is safe only with no other sender. The plugin removes the crash itself.

@@ -10,6 +10,8 @@
 
 **Fix.** The probe is removed. To send it only to unproven engines would have left the fault on those.
 
-**Test.** `tests/engine/vllm/test_unlisted_settings.py::test_no_examination_uses_a_grammar_since_the_first_one_fixes_an_engines_backend`.
+**Test.** `tests/engine/vllm/test_unlisted_settings.py::test_an_examination_fixes_no_backend_but_the_one_that_a_tool_parser_needs`.
 
 **Cost.** An engine whose settings are hidden can again serve with another tool parser, as in 0.4.0. A client's own first grammar still settles the backend, and [what that cannot enforce is refused](bug-an-engines-first-grammar-decided-what-was-enforced.md).
+
+**Later.** With those refusals, and [replies validated](bug-a-reply-broke-its-schema.md), the probe does no harm, and [is back](../everything-but-the-harmless.md).

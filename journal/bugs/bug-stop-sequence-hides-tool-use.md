@@ -20,6 +20,8 @@
 
 **Markers inside a value.** Counting markers took a value's `</function>` for the end of its call, and fell back on the parameters when the counts differed. Both ran a cut call. The text is now scanned in order, and markers inside a value's tags or quotes are passed over. An unclosed value counts as cut, even if the model only forgot its tag. Where no markers can be read, a call that is cut in its last value still passes, and that is a known issue.
 
+**More markers.** We compared the list with vLLM 0.32's parsers, and added those of OLMo 3, Llama 4 and Step 3. MiniCPM 5 and the plain pythonic form are still missing, since we cannot tell their values from their markup. To take any pair of tags for markers was rejected: a call that is cut after a value's own tags would then be run.
+
 ## The exact conditions of the limit
 
 **After a stop sequence, a whole tool call that omits an optional parameter is reported as cut short if its model's markers are not [known](../../src/lanternfall/api/dialects/call_markers.py), or its reasoning is hidden.** Messages says `stop_sequence`, and Responses `incomplete`. Do not combine such tools with stop sequences. *Why:* Only the tokens show whether the model or its parser closed the call.

@@ -23,3 +23,9 @@
 - The pod cannot choose, since it is gone, and the two may be placed on different ones.
 - An error for the loser would fail a client whose abandoned try arrives late. A broken connection only makes it resume again.
 - A message from the later resume to the earlier needs the same view, at every resume, and can cross with the earlier one's ending.
+
+## Why no design removes the rest
+
+Let a request's pod be lost, and a partition part two regions, each with a scheduler, a trio and engines that do not repeat themselves. In one run the client resumes only in the first region. In another it resumes only in the second. A cut-off region must complete the replies that it can serve, so each run completes. In a third run the client resumes in both. No byte crosses the partition, so each region sees exactly what it saw in its own run, and completes. Their engines give other tokens.
+
+A lease or a majority would make one region refuse in its own run too, where the client is honest and has no other connection. A longer wait for a rival only needs a longer partition. The client alone sees both connections, and ours reads one at a time.

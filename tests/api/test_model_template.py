@@ -214,14 +214,14 @@ async def test_a_resume_that_may_be_rendered_for_every_zone_is_kept_off_the_even
 
 
 FAR_OFF = pytest.param(
-    30,
+    45,
     marks=pytest.mark.xfail(
         strict=True, raises=ApiError, reason="an engine does not say what time it printed"
     ),
 )
 
 
-@pytest.mark.parametrize("lag_s", [1, 9, FAR_OFF])
+@pytest.mark.parametrize("lag_s", [1, 9, 30, FAR_OFF])
 def test_a_prompt_that_an_engine_made_by_its_own_clock_is_the_same_for_a_resume(fleet, tmp_path, lag_s):
     fleet = replace(fleet, regions=(replace(fleet.regions[0], engines=("http://engine",)),))
     (tmp_path / "chat_template.jinja").write_text("{{ 'hi ' * (strftime_now('%S') | int + 1) }}")

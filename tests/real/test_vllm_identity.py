@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.engine.remote.exact_answers import RETAKE_S
 from lanternfall.engine.remote.health import QUIET_S
-from lanternfall.engine.vllm import text_probes
+from lanternfall.engine.vllm import chat_probes, text_probes
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.metrics import READY, STARTED, Metrics
 from tests.cluster.live import eventually
@@ -196,8 +196,9 @@ async def test_probes_tell_engines_by_their_tool_parsers_and_added_tokens(tools,
         for url in [*urls, *urls]:
             async with aclosing(VllmClient(url)) as client:
                 await client.check()
-                taken.append(await text_probes.take(client, load_tokenizer().alphabet))
+                chats, _ = await chat_probes.take(client, takes_images=False)
+                taken.append(chats | await text_probes.take(client, load_tokenizer().alphabet))
     assert taken[:2] == taken[2:]
-    for name in "added tokens", "tool call":
+    for name in "added tokens", "tool call", "forced call":
         one, another = taken[0][name], taken[1][name]
         assert one.prompt == another.prompt and one.reply != another.reply

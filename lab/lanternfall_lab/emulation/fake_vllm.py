@@ -205,6 +205,7 @@ class FakeVllm:
         self.running: int | None = None  # What its metrics say, if anything.
         self.waiting: int | None = None  # Likewise.
         self.slots, self.made_tokens = asyncio.Semaphore(UNBOUNDED), 0  # As with `--max-num-seqs`.
+        self.preemptions: int | None = None
         self.logs_stats = True  # If not, its metrics do not count tokens.
         self.max_queued, self._queued = UNBOUNDED, 0  # As with `--max-num-queued-reqs`.
         self.turned_away, self.is_full_after_200 = 0, False  # It says so in the stream, as after a race.
@@ -394,10 +395,12 @@ class FakeVllm:
         if body.get("min_tokens"):
             complaint = f"min_tokens must be less than or equal to max_tokens={self.default_max_tokens}"
             return web.json_response(_error(complaint), status=400)
-        if body.get("tool_choice") == "auto" and not self.parses_tools:
+        if body.get("tool_choice") in ("auto", "required") and not self.parses_tools:
             return web.json_response(_error("That needs --enable-auto-tool-choice."), status=400)
         usage: Any = {"completion_tokens_details": {"reasoning_tokens": 0} if self.parses_reasoning else None}
         choice = {"logprobs": {"content": [{"logprob": -self.pixel_mean}] * ("images" in body)}}
+        if self._ending_under_grammar(body):  # Each parser spells a call in its own way.
+            choice |= {"token_ids": list(self.whole_tool.encode())}  # type: ignore[dict-item]
         return web.json_response({"prompt_token_ids": body["prompt"], "usage": usage, "choices": [choice]})
 
     def _usage_with(self, cached_tokens: int, body: dict[str, Any]) -> dict[str, Any]:

@@ -27,6 +27,8 @@ def metrics_of(engine: "FakeVllm") -> str:
     if engine.counts_hits:
         counter.append(f'vllm:prompt_tokens_total{{engine="0"}} {engine.prompt_tokens}.0')
         counter.append(f'vllm:prompt_tokens_cached_total{{engine="0"}} {engine.hit_tokens}.0')
+    if engine.preemptions is not None:
+        counter.append(f'vllm:num_preemptions_total{{engine="0"}} {engine.preemptions}.0')
     if engine.unloads:
         labels = 'handler="/v1/unload_lora_adapter",method="POST",status="2xx"'
         counter.append(f"http_requests_total{{{labels}}} {engine.unloads}.0")

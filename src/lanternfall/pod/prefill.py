@@ -34,6 +34,9 @@ def _wanted_s(task: Prefill) -> float:
     )
 
 
+_TIMED_SHARE = 0.8  # Of a batch's modelled time, which must be work and not the fixed cost.
+
+
 class PrefillScheduler(LaneBudget):
     def on_decode_changed(self) -> None:
         """Streams have started, grown or stopped."""
@@ -276,7 +279,9 @@ class PrefillScheduler(LaneBudget):
         else:
             lane_s = self.profile.prefill_a_ms / 1000 + work_s
             batch = PrefillBatch(list(shares), lane_s, now_s + lane_s * self.slowdown, mixed, now_s)
-            batch.stopwatch = self._meter.start_prefill(lane_s)
+            # A real engine may get two calls for one prompt, which would make a short prefill look slow.
+            if not (self.engine.capabilities.queues_prefills and work_s < _TIMED_SHARE * lane_s):
+                batch.stopwatch = self._meter.start_prefill(lane_s)
         if self.profile.host_memory_bytes:
             host_tokens = sum([task.sequence.host_blocks for task in shares]) * BLOCK_TOKENS
             loading_s = self.profile.host_load_s(host_tokens) if host_tokens else 0.0

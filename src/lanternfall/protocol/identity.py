@@ -51,6 +51,7 @@ class ServedModel(Struct, frozen=True, array_like=True, gc=False):
     rejects_chats: bool = False
     fault: str = ""  # What it keeps failing, though its pod still takes work.
     kv_layout: int = 0  # KV cache crosses regions only between engines that have the same.
+    quickest_step_s: float = 0.0  # Measured on a stream that ran alone. 0 until one has.
 
     @property
     def ability_names(self) -> tuple[str, ...]:

@@ -247,3 +247,13 @@ def test_a_fleet_is_not_trusted_to_repeat_a_seed_if_any_engine_drafts(drafting):
     if drafting is not None:
         world.engines[drafting].drafts = True
     assert world.run(story) == (drafting is None)
+
+
+def test_turns_that_are_cached_do_not_make_a_pod_look_slow():
+    async def story(world):
+        for _ in range(30):
+            await ask(world, [1] * 1000, 1)
+        return world.nodes[world.pods[0]].prefills.slowdown
+
+    profile = replace(CPU_ENGINE, prefill_b_ms=0.0, prefill_c_ms=1e-6)
+    assert world_of(engine_url(0), profile=profile, prefill_s=0.03).run(story) < 1.2

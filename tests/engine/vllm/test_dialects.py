@@ -400,6 +400,22 @@ CLOSED_OR_CUT = {
             ("is cut after an object", '{"arguments": {"city": {"a": 1}', '{"city":{"a":1}}', False),
         ]
     },
+    **{
+        f"{opening} {story}": (opening + text + " Done", "Done", '{"city":"Oslo"}', is_run)
+        for opening, call_text, closing in [
+            ("<function_calls>", 'weather(city="Oslo{}")', "</function_calls>"),
+            ("<|python_start|>", '[weather(city="Oslo{}")]', "<|python_end|>"),
+            (
+                "<\uff5ctool_call_begin\uff5c>",
+                '<steptml:parameter name="city">Oslo{}</steptml:parameter>',
+                "<\uff5ctool_call_end\uff5c>",
+            ),
+        ]
+        for story, text, is_run in [
+            ("is closed", call_text.format("") + closing, True),
+            ("is cut after a value that has its marker", call_text.format(closing), False),
+        ]
+    },
     "its stop spans tokens": (XML_CALL + "</function>\U0001fae0", "\U0001fae0", "{}", True),
 }
 

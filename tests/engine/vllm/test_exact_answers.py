@@ -16,6 +16,7 @@ from tests.engine.vllm.test_deployments import ask, faults_in, world_of
 from tests.engine.vllm.test_identity import write_model
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 from tests.engine.vllm.test_whole_identity import refusals_in
+from tests.known_issues import known_issue
 
 
 def pair(second_query="", first_query="", *, other=1):
@@ -88,6 +89,13 @@ async def test_a_steady_load_that_moves_its_logprobs_gets_no_engine_refused(rig,
     )
     await rig.start(hands_off=hands_off)
     assert await refusals_in(rig) == []
+
+
+@known_issue
+def test_an_engine_with_slightly_other_weights_is_refused_though_it_is_never_idle():
+    world, late = pair()
+    late.running, late.rounding = 8, lambda _: 0.01 + 0.001 * late.running
+    assert world.run(refused_after(30)) == [False, True]
 
 
 @pytest.mark.parametrize("weights", [0, 0.01])

@@ -8,10 +8,12 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.config.cost_model import Profile
 from lanternfall.engine.remote.health import HUNG_S, QUIET_S
 from lanternfall_lab.emulation.fake_vllm import FakeVllm, reply_to
 from lanternfall_lab.fuzz.api.world import World, fleet_of_engines, run_in_virtual_time
 from tests.api.rig import completion
+from tests.known_issues import failing
 from tests.real.servers import CPU_ENGINE
 
 TOKEN_S = 0.03
@@ -32,12 +34,12 @@ async def leave_one_engine(world: World, slots: int) -> FakeVllm:
     return engine
 
 
-def ask(world: World, tokens: int, *, streams: bool, after_s: float = 0.0) -> asyncio.Task[Any]:
+def ask(world: World, tokens: int, *, streams: bool, after_s: float = 0.0, **more: Any) -> asyncio.Task[Any]:
     """Gives how many tokens came, or else the error's code, and how long that took."""
 
     async def hear() -> tuple[int | str, float]:
         await asyncio.sleep(after_s)
-        body = completion(tokens, temperature=0, presence_penalty=0.5, stream=streams)
+        body = completion(tokens, temperature=0, presence_penalty=0.5, stream=streams, **more)
         call = world.call(world.schedulers[0], "POST /v1/completions", {"X-Deadline-Ms": 30_000}, body)
         began_s, events = time.monotonic(), []
         while (line := await call.lines.get()) is not None:
@@ -111,10 +113,7 @@ def test_a_full_engine_that_hangs_is_still_caught(streams):
     assert "no token" in fault and not is_well and not has_ended
 
 
-ANSWERS_PROBES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It answers probes in time.")
-
-
-@pytest.mark.parametrize(("running", "slots"), [(1, 1), (16, 1), pytest.param(1, 2, marks=ANSWERS_PROBES)])
+@pytest.mark.parametrize(("running", "slots"), [(1, 1), (16, 1)])
 def test_so_is_one_that_crawls(running, slots):
     async def story(world):
         engine = await leave_one_engine(world, slots=slots)
@@ -128,6 +127,47 @@ def test_so_is_one_that_crawls(running, slots):
         return faults
 
     assert any("no token" in fault for fault in run_in_virtual_time(0, story, PROFILE))
+
+
+def test_an_unstreamed_reply_leaves_an_engine_that_crawls_for_an_idle_one():
+    async def story(world):
+        for engine in world.engines:
+            engine.reply_to, engine.token_s = reply_to, TOKEN_S
+        asked = ask(world, 200, streams=False)
+        await asyncio.sleep(2)
+        (engine,) = [each for each in world.engines if each.replies]
+        engine.token_s, engine.running = 2.0, 1
+        return (await asked)[0]
+
+    assert run_in_virtual_time(0, story, PROFILE) == 200
+
+
+@pytest.mark.parametrize("engines", [1, 3])
+def test_it_still_ends_if_every_engine_crawls(engines):
+    async def story(world):
+        for number, engine in enumerate(world.engines):
+            engine.reply_to, engine.token_s, engine.running = reply_to, 1.5, 1
+            engine.is_dead = number >= engines
+        return (await ask(world, 15, streams=False, after_s=2))[0], sum(len(e.replies) for e in world.engines)
+
+    tokens, attempts = run_in_virtual_time(0, story, PROFILE)
+    assert tokens == 15 and attempts <= 6  # The wait for each successor doubles.
+
+
+@pytest.mark.parametrize(
+    ("token_s", "first_tokens", "ending"),
+    [(0.001, 40, 3000), (0.04, 40, "deadline_too_short"), failing(0.04, 1, "deadline_too_short")],
+)
+def test_an_engine_that_nobody_has_calibrated_is_judged_by_its_quickest_stream(token_s, first_tokens, ending):
+    async def story(world):
+        engine = await leave_one_engine(world, slots=9)
+        engine.token_s = token_s
+        await ask(world, first_tokens, streams=True)
+        return (await ask(world, 3000, streams=True, after_s=1, min_tokens=3000))[0]
+
+    fleet = fleet_of_engines(replace(PROFILE, decode_d_ms=Profile().decode_d_ms))
+    region = replace(fleet.regions[0], decode_pods=1, engines=fleet.regions[0].engines[:1])
+    assert World(0, replace(fleet, regions=(region,))).run(story) == ending
 
 
 CRAWLING = pytest.mark.xfail(

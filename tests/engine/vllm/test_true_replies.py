@@ -1,13 +1,17 @@
 """A reply on real engines has the ending, the usage and the sample that it is said to have."""
 
 import asyncio
+import json
 from uuid import uuid4
 
 import pytest
 
 from lanternfall.config.models import Model
 from lanternfall.engine.remote.errors import EngineError
+from lanternfall.engine.vllm import launch
+from lanternfall.engine.vllm.hidden_reasoning import ReasoningFilter
 from lanternfall.engine.vllm.wire import check_counted, checked_answer
+from lanternfall.protocol.sampling import Passthrough
 from lanternfall_lab.emulation.fake_vllm import EOS, GPU_CONFIG, ending_after, reply_to
 from lanternfall_lab.fuzz.api.world import World, fleet_of_engines
 from tests.api.rig import completion, eventually, tenant
@@ -94,21 +98,48 @@ HIDDEN = pytest.mark.xfail(
 
 
 @pytest.mark.parametrize(
-    ("shows_reasoning", "has_plugin"),
-    [(True, False), (False, True), pytest.param(False, False, marks=HIDDEN)],
+    ("more", "has_plugin", "flags"),
+    [
+        ({"include_reasoning": True}, False, ""),
+        ({}, True, ""),
+        ({"tool_choice": "required"}, False, ""),
+        ({}, False, "?flag=all&flag=--tool-call-parser=hermes"),
+        pytest.param({"tools": TOOLS}, False, "?flag=all&flag=--tool-call-parser=hermes", marks=HIDDEN),
+    ],
 )
-async def test_one_that_a_draining_engine_finished_is_delivered(rig, shows_reasoning, has_plugin):
+async def test_one_that_a_draining_engine_finished_is_delivered(rig, more, has_plugin, flags):
     del rig.engines[1]
+    rig.url_query = flags
     rig.set_all(cache_config=GPU_CONFIG, has_plugin=has_plugin)
     rig.set_all(parses_reasoning=True, token_s=0.02, reply_to=lambda body, _: [*reply_to(body)[:30], EOS])
     site = await rig.start()
     rig.set_all(prefill_s=0.5)
     asking = asyncio.create_task(
-        site.open(AGENT | {"stream": False, "include_reasoning": shows_reasoning}, x_deadline_ms="20000")
+        site.open(
+            AGENT | {"stream": False, "include_reasoning": False, "tools": TOOLS[:1]} | more,
+            x_deadline_ms="20000",
+        )
     )
     await eventually(lambda: any("messages" in call for call in rig.calls))
     rig.set_all(is_draining=True)
     assert '"finish_reason":"tool_calls"' in (await asking).response.text
+
+
+@pytest.mark.parametrize(
+    ("flag", "more", "is_free"),
+    [
+        ("--tool-call-parser=hermes", {}, True),
+        ("--tool-call-parser=hermes", {"parallel_tool_calls": False}, False),
+        ("--tool-call-parser=hermes", {"tool_choice": "required"}, False),
+        ("--tool-call-parser=glm47", {}, False),
+        ("--tool-strict-level=function", {}, False),
+    ],
+)
+def test_a_stock_engine_is_asked_for_hidden_reasoning_only_if_that_moves_no_grammar(flag, more, is_free):
+    fields = json.dumps({"tools": TOOLS[:1], "include_reasoning": False} | more).encode()
+    frees_tools = launch.frees_optional_tools(launch.flags_listed([flag], ""))
+    reasoning = ReasoningFilter(Passthrough(True, fields, 1, 1), frees_tools=frees_tools)
+    assert reasoning.hides_steps != is_free
 
 
 @pytest.mark.parametrize("grammar", [{}, {"tool_choice": "required"}, {"tool_choice": "auto"}])

@@ -107,19 +107,18 @@ async def test_engines_whose_settings_are_hidden_must_see_an_image_alike(rig, ot
     assert all(words in fault for words, fault in zip(why, await refusals_in(rig), strict=True))
 
 
-async def test_no_examination_uses_a_grammar_since_the_first_one_fixes_an_engines_backend(rig, monkeypatch):
+async def test_an_examination_fixes_no_backend_but_the_one_that_a_tool_parser_needs(rig, monkeypatch):
     async def post(client, path, body, *args, **options):
         posted.append(body)
         return await true_post(client, path, body, *args, **options)
 
     posted, true_post = [], VllmClient.post
     monkeypatch.setattr(VllmClient, "post", post)
-    rig.set_all(image_tiles=1)
+    rig.set_all(image_tiles=1, parses_tools=False)
     await rig.start(**IMAGES)
     assert await refusals_in(rig) == [] and any("top_logprobs" in body for body in posted)
-    assert not re.search(
-        "'(strict|response_format|structured_outputs)'|'tool_choice': ('required'|{)", repr(posted)
-    )
+    assert not re.search("'(strict|response_format|structured_outputs)'|'tool_choice': {", repr(posted))
+    assert [engine.backend for engine in rig.engines] == ["", ""]
 
 
 def test_replies_to_prompts_that_hold_different_dates_are_not_compared():

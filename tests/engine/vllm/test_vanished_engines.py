@@ -216,10 +216,7 @@ def test_so_is_a_whole_reply_whose_connection_no_health_check_sees_go():
     assert heard.is_exact and heard.took_s < 10
 
 
-OTHERS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A preempted stream is silent too.")
-
-
-@pytest.mark.parametrize("own_calls", [1, pytest.param(0, marks=OTHERS)])
+@pytest.mark.parametrize("own_calls", [1, 0])
 def test_so_is_a_stream_that_is_lost_while_its_engine_has_a_queue(own_calls):
     async def story(world):
         world.nodes[world.pods[0]].engine._client.open_calls |= set(range(own_calls))  # In that queue.
@@ -228,7 +225,7 @@ def test_so_is_a_stream_that_is_lost_while_its_engine_has_a_queue(own_calls):
         await asyncio.wait([asking], timeout=40)
         return asking.done() and asking.result().is_exact
 
-    assert world_of(engine_url(0), token_s=0.05, running=1, waiting=1).run(story)
+    assert world_of(engine_url(0), token_s=0.05, running=1, waiting=1, preemptions=0).run(story)
 
 
 def test_a_stream_that_its_engine_counts_may_be_silent_for_long():
@@ -243,7 +240,18 @@ def test_a_stream_that_its_engine_counts_may_be_silent_for_long():
     assert world_of(engine_url(0), token_s=0.05, running=1).run(story) == (True, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A call that is queued is silent too.")
+def test_so_may_one_that_it_has_preempted_for_any_time():
+    async def story(world):
+        asking, engine = asyncio.create_task(ask(world, [1, 2], 100)), world.engines[0]
+        await asyncio.sleep(2)
+        engine.token_s, engine.preemptions = 90.0, 1
+        await asyncio.sleep(1)
+        engine.token_s = 0.05
+        return (await asking).is_exact, len(engine.replies)
+
+    assert world_of(engine_url(0), token_s=0.05, running=1, preemptions=0).run(story) == (True, 1)
+
+
 def test_so_is_a_call_that_a_busy_engine_loses_before_its_first_token():
     async def story(world):
         asking = asyncio.create_task(ask(world, [1, 2], 100))
@@ -268,6 +276,18 @@ def test_so_is_a_whole_reply_if_the_engine_counts_only_the_streams_that_flow(cou
         return [call.get("max_tokens") for call in engine.calls].count(260)
 
     assert world_of(engine_url(0), token_s=0.05, running=counted).run(story) == sent
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="One that is running is silent too.")
+def test_so_is_a_whole_reply_that_is_lost_beside_another_clients():
+    async def story(world):
+        asking = asyncio.create_task(ask(world, [1, 2], 100, **WHOLE))
+        await lose_the_first_call(world.engines[0], "replies")
+        world.engines[0].running = 1
+        await asyncio.wait([asking], timeout=60)
+        return asking.done()
+
+    assert world_of(engine_url(0), token_s=0.05, running=1, preemptions=0).run(story)
 
 
 def test_a_call_that_is_lost_before_its_first_token_keeps_no_other_off_its_pod():

@@ -27,7 +27,6 @@ from tests.engine.vllm.test_identity import later as later
 from tests.engine.vllm.test_real_engine_paths import SERVER
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 from tests.engine.vllm.test_slow_engines import outcome
-from tests.known_issues import failing
 
 OTHERS = [
     ("chat template", {"preamble": "You are a pirate."}),
@@ -330,7 +329,7 @@ async def test_other_added_tokens_are_noticed_though_the_engines_files_are_not_k
     assert ["trust=1" in each for each in await refusals_in(rig)] == [True]
 
 
-@pytest.mark.parametrize("scales_out", [True, failing(False)])
+@pytest.mark.parametrize("scales_out", [True, False])
 async def test_another_tool_parser_is_noticed_though_the_engines_flags_are_not_known(rig, scales_out):
     rig.set_all(has_render_route=scales_out)
     rig.engines[1].whole_tool = "other"

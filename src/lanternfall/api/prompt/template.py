@@ -39,7 +39,7 @@ from lanternfall.protocol.request import EFFORTS, TemplateHabits, least_effort_o
 DEFAULT_TEMPLATE = Path(__file__).with_name("chat_template.jinja")
 _CLOCK_CALL = re.compile(r"""strftime_now\s*\((?:\s*(['"])([^'"\\]*)\1\s*\))?""")
 _ZONES_H = (*range(-12, 15), -9.5, -3.5, -2.5, 3.5, 4.5, 5.5, 5.75, 6.5, 8.75, 9.5, 10.5, 12.75, 13.75)
-_ENGINE_LAGS_S = (*range(11), -1, -2)
+_ENGINE_LAGS_S = (*range(11), -1, -2, *range(11, 31))  # A pod gives a rendering up after 30 s.
 _EPOCH = datetime(1970, 1, 1)
 _NO_TEMPLATE = "{{ raise_exception('the model has none, and the fleet file names none') }}"
 

@@ -215,6 +215,7 @@ class RemoteEngine(Engine[RemoteSequence]):
             needs_messages=client.chat_route.needs_messages,
             block_tokens=block_tokens if client.caches_prefixes else 0,
             hides_hits=client.hides_hits,
+            quickest_step_s=self._steps.quickest_step_s,
             rejects_chats=client.chat_route.rejects_chats,
             fault=self._failures.fault(client.chat_route.failure),
         )
@@ -261,6 +262,9 @@ class RemoteEngine(Engine[RemoteSequence]):
 
     def on_stats(self, stats: Stats) -> None:
         self.memory.note_stats(stats)
+        self._silence.on_scrape(list(self._sequences), stats.preemptions)
+        has_unstreamed = any(each.outputs and not each.shows_steps for each in self._decoding)
+        self._steps.note_stats(stats, self._io.now_s(), has_unstreamed=has_unstreamed)
         self._client.caches_prefixes = stats.caches_prefixes
         self._client.block_tokens = stats.block_tokens
         self._cache_index.capacity_blocks = self.memory.engine_blocks if stats.caches_prefixes else 0
@@ -495,7 +499,7 @@ class RemoteEngine(Engine[RemoteSequence]):
         rows = defaultdict[int, list[bytes]](list)
         ended: list[tuple[RemoteSequence, int]] = []
         news: list[tuple[RemoteSequence, News]] = []
-        is_working, steps = self._health.finishes_replies, self.steps()
+        is_working, steps = self._health.finishes_replies and not self._steps.is_crawling, self.steps()
         for sequence in only or self._decoding:
             if sequence.end != GOES_ON or sequence.has_given_up:
                 ended.append((sequence, sequence.end))

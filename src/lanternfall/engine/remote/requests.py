@@ -270,7 +270,7 @@ class EngineRequests:
 
     def _take(self, sequence: RemoteSequence, new_tokens: bytes, output: Output) -> None:
         sequence.unsent, sequence.end = sequence.unsent + new_tokens, output.end
-        sequence.outputs += 1
+        sequence.outputs, sequence.output_s = sequence.outputs + 1, time.monotonic()
         sequence.is_between_choices = output.ends_choice
         if output.delta:
             sequence.deltas.append(output.delta)
@@ -280,7 +280,7 @@ class EngineRequests:
             self._remember(sequence, sequence.prompt)
             sequence.began_at_steps = self._steps.steps(self._io.now_s())
         elif sequence.shows_steps:
-            self._steps.note_tokens(len(output.tokens))
+            self._steps.note_tokens(len(output.tokens), self._io.now_s())
         sequence.wake()
 
     def _may_fetch(self, sequence: RemoteSequence, export: Export) -> bool:

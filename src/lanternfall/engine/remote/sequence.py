@@ -9,11 +9,12 @@ import time
 from array import array
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from math import inf
 
 from msgspec.structs import replace
 
 from lanternfall.engine.interface import Sequence
-from lanternfall.engine.remote.client import Generation, Output
+from lanternfall.engine.remote.client import Generation, Output, Stats
 from lanternfall.engine.remote.errors import EngineError
 from lanternfall.engine.remote.joining import joined
 from lanternfall.engine.remote.leases import Export, Handoff
@@ -42,6 +43,8 @@ from lanternfall.protocol.tokens import (
 )
 
 _RUN_BYTES = ROW_TOKENS * TOKEN_BYTES
+_CRAWLING_S, _CRAWLING_SLOWDOWN = 1.0, 3
+_RUN_STEPS, _NEWSWORTHY = 32, 0.9  # Every scheduler hears of each new quickest step.
 
 News = CacheHit | Recomputed | Working | PassthroughDeltas
 
@@ -79,6 +82,7 @@ class RemoteSequence(Sequence):
     knows_hit: bool = False  # `computed_tokens` has counted the request for its reply.
     began_at_steps: float = 0.0  # The engine's count of steps at its first output.
     outputs: int = 0  # How many times the engine has given it tokens.
+    output_s: float = 0.0  # When it last did.
     polled_outputs: int = 0  # How many of those outputs the agent has polled.
     scraped_outputs: int = 0  # How many it had when the engine's metrics were last read.
     on_output: Callable[[], None] | None = None  # Called once: at the next output, or when the request ends.
@@ -350,28 +354,59 @@ class StepCounter:
 
     The agent judges an engine's speed by this count. A stream also stands still while its KV cache is fetched, and
     from its last token until the agent polls. Neither says that the engine is slow, so whenever no stream is
-    between its first token and its last, the count rises as the cost model says.
+    between its first token and its last, the count rises as the cost model says, unless the engine's own count of
+    tokens shows that it is slower over unstreamed replies.
     """
 
     def __init__(self, now_s: float, step_s: float) -> None:
         self.step_s = step_s  # Modelled, for the batch as it is now.
         self._steps, self._streams, self._at_s = 0.0, 0, now_s
         self._risen_s = now_s  # About when the count last rose.
+        self._scraped = -inf, Stats()
+        self._scraped_step_s = 0.0
+        self.quickest_step_s = (
+            0.0  # Over a run of one stream's tokens, while it had no other. 0 until it has had one.
+        )
+        self._run = now_s, 0.0  # When the present run began, and the count then.
 
     def steps(self, now_s: float) -> float:
         if not self._streams:
-            self._steps += (now_s - self._at_s) / self.step_s
+            self._steps += (now_s - self._at_s) / max(self.step_s, self._scraped_step_s)
             self._risen_s = now_s
         self._at_s = now_s
         return self._steps
 
+    @property
+    def is_crawling(self) -> bool:
+        """Whether an unstreamed reply's steps are so slow that a stream would be raced."""
+        return self._scraped_step_s > max(_CRAWLING_S, _CRAWLING_SLOWDOWN * self.step_s)
+
     def add_streams(self, streams: int, now_s: float) -> None:
         self.steps(now_s)
         self._streams += streams
+        self._run = now_s, self._steps
 
-    def note_tokens(self, tokens: int) -> None:
+    def note_tokens(self, tokens: int, now_s: float) -> None:
         self._steps += tokens / self._streams
         self._risen_s = self._at_s
+        began_s, began_steps = self._run
+        if (
+            self._streams == 1
+            and not self._scraped_step_s
+            and (steps := self._steps - began_steps) >= _RUN_STEPS
+        ):
+            self._run, step_s = (now_s, self._steps), max((now_s - began_s) / steps, 1e-6)
+            if not self.quickest_step_s or step_s < _NEWSWORTHY * self.quickest_step_s:
+                self.quickest_step_s = step_s
+
+    def note_stats(self, stats: Stats, now_s: float, *, has_unstreamed: bool) -> None:
+        self.steps(now_s)
+        (then_s, then), self._scraped = self._scraped, (now_s, stats if has_unstreamed else Stats())
+        running, self._scraped_step_s = min(then.running or 0, stats.running or 0), 0.0
+        if has_unstreamed and then.made_tokens is not None and stats.made_tokens is not None:
+            self._scraped_step_s = (
+                (now_s - then_s) * running / max(stats.made_tokens - then.made_tokens, running, 1)
+            )
 
     def excuse_silence(self, now_s: float) -> None:
         """The wait for a connection that was lost would make the engine look hundreds of times too slow."""

@@ -2,8 +2,10 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable
 from contextlib import suppress
+from math import inf
 
 from lanternfall.engine.remote.client import EngineClient
 from lanternfall.engine.remote.errors import EngineError
@@ -17,6 +19,8 @@ log = logging.getLogger(__name__)
 MIN_REVIVAL_S = 2.0
 _UNCOUNTED_SILENCE_S = 4.0  # Longer, since a busy engine's counts can be short by chance.
 _PATIENCE_GROWTH, _PATIENCE_LASTS_S = 4, 600.0
+# With no count to go by. A call that has given no token loses little if it is made again, and a stream may lose all.
+_PASSED_CALL_S, _PASSED_STREAM_S = 10.0, 30.0
 
 
 class SilenceWatch:
@@ -28,6 +32,10 @@ class SilenceWatch:
         self._watching: set[asyncio.Task[None]] = set()
         self._patience_s = _UNCOUNTED_SILENCE_S  # With a call that would be silent even if all were well.
         self._patient_until_s = 0.0
+        self._preemptions: float | None = None
+        self._preempted_s = (
+            self._back_s
+        ) = -inf  # When that count last rose, and when TCP will have caught up.
 
     def stop(self) -> None:
         for task in self._watching:
@@ -35,6 +43,7 @@ class SilenceWatch:
 
     def on_return(self, sequences: list[RemoteSequence], away_s: float) -> None:
         """Watches the requests of an engine that is back. TCP may take as long to deliver again as it was away."""
+        self._back_s = time.monotonic() + away_s
         self._watch_for_silence(sequences, max(away_s, MIN_REVIVAL_S))
 
     def on_calls_missing(self, sequences: list[RemoteSequence]) -> None:
@@ -47,17 +56,59 @@ class SilenceWatch:
         One may still be only slow on its way there. So the wait grows each time, until it outlasts any such delay.
         """
         others = [each for each in sequences if not (each.is_owed_tokens or each.is_compiling)]
-        wait_s = self._patience_s if self._io.now_s() < self._patient_until_s else _UNCOUNTED_SILENCE_S
+        wait_s = self._wait_s
 
         def fail_if_uncounted(
             sequence: RemoteSequence, task: asyncio.Task[None] | None, outputs: int
         ) -> None:
             if self._health.counts_no_request and sequence.outputs == outputs and task and not task.done():
-                self._patience_s = _PATIENCE_GROWTH * wait_s
-                self._patient_until_s = self._io.now_s() + self._patience_s + _PATIENCE_LASTS_S
+                self._grow_patience(wait_s)
                 self._fail_if_silent(sequence, task, outputs)
 
         self._watch_for_silence(others, wait_s, fail_if_uncounted)
+
+    def on_scrape(self, sequences: list[RemoteSequence], preemptions: float | None) -> None:
+        """Watches the requests that have long been silent, since an engine with other work never counts too few.
+
+        It takes calls in order, so one whose first token comes after a later probe's is lost, or slow on its way. And
+        each of its steps gives a token to every stream that it has not preempted.
+        """
+        if preemptions is None or preemptions != self._preemptions:
+            self._preemptions, self._preempted_s = preemptions, time.monotonic()
+        wait_s = self._wait_s
+
+        def is_overdue(sequence: RemoteSequence) -> bool:
+            if (
+                sequence.is_compiling
+                or not sequence.task
+                or sequence.task.done()
+                or self._client.overflow.waiting
+            ):
+                return False
+            if not sequence.is_owed_tokens:
+                since_s = self._client.unanswered_since_s.get(sequence.task, inf)
+                return time.monotonic() > max(since_s, self._back_s) + _PASSED_CALL_S + wait_s
+            # A frontend that needs messages may hold events back while it parses a call.
+            may_rest = sequence.deltas and self._client.chat_route.needs_messages
+            may_rest = may_rest or sequence.output_s < self._preempted_s + MIN_REVIVAL_S
+            return not may_rest and time.monotonic() > max(sequence.output_s, self._back_s) + _PASSED_STREAM_S
+
+        def fail_if_passed(sequence: RemoteSequence, task: asyncio.Task[None] | None, outputs: int) -> None:
+            if task is sequence.task and is_overdue(sequence):
+                if not outputs:
+                    self._grow_patience(wait_s)
+                self._fail_if_silent(sequence, task, outputs)
+
+        if not self._watching and (overdue := list(filter(is_overdue, sequences))):
+            self._watch_for_silence(overdue, _UNCOUNTED_SILENCE_S, fail_if_passed)
+
+    @property
+    def _wait_s(self) -> float:
+        return self._patience_s if self._io.now_s() < self._patient_until_s else _UNCOUNTED_SILENCE_S
+
+    def _grow_patience(self, waited_s: float) -> None:
+        self._patience_s = _PATIENCE_GROWTH * waited_s
+        self._patient_until_s = self._io.now_s() + self._patience_s + _PATIENCE_LASTS_S
 
     def _watch_for_silence(
         self, sequences: list[RemoteSequence], wait_s: float, judge: Callable[..., None] | None = None

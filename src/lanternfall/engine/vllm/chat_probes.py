@@ -1,10 +1,12 @@
-"""A chat that shows what no logprob of a text does: how an engine prepares an image.
+"""Chats that show what no logprob of a text does: how an engine prepares an image, and how its parser spells a call.
 
-Its reply depends on rounding, so it is compared only as `exact_answers` are. No probe may use a grammar: vLLM keeps
-the backend of its first one, which then ignores what it cannot enforce in clients' schemas.
+Their replies depend on rounding, so they are compared only as `exact_answers` are. vLLM keeps the backend of its first
+grammar, so the only one here is the forced call that would precede any client's: see `schemas`. An engine with no tool
+parser rejects it.
 """
 
 import time
+from typing import Any
 
 import msgspec
 from msgspec import Struct
@@ -14,6 +16,7 @@ from lanternfall.engine.remote.errors import EngineAborted, EngineError
 from lanternfall.engine.remote.evidence import ExactProbe
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.sample_image import image_chat
+from lanternfall.engine.vllm.schemas import A_FORCED_CALL
 from lanternfall.engine.vllm.text_probes import probe_of
 from lanternfall.engine.vllm.wire import CHAT_COMPLETIONS, Answer
 
@@ -23,6 +26,15 @@ _ONE_LOGPROB = {
     "max_tokens": 1,
     "logprobs": True,
     "top_logprobs": 0,
+}
+_START_OF_A_CALL = msgspec.json.decode(A_FORCED_CALL) | {
+    "temperature": 0,
+    "return_token_ids": True,
+    "max_tokens": 16,
+    "chat_template_kwargs": {
+        "enable_thinking": False,
+        "thinking": False,
+    },  # A grammar waits for reasoning to end.
 }
 
 
@@ -48,10 +60,10 @@ async def take(client: VllmClient, *, takes_images: bool) -> tuple[dict[str, Exa
     """Returns the replies that the engine repeats, and how many tokens it made."""
     made_tokens = 0
 
-    async def ask() -> ExactProbe | None:
+    async def ask(chat: dict[str, Any]) -> ExactProbe | None:
         nonlocal made_tokens
         salt = PROBE_SALT + time.time_ns().to_bytes(8)  # A prompt that is cached rounds differently.
-        body = image_chat() | _ONE_LOGPROB | {"cache_salt": salt.hex()}
+        body = chat | {"cache_salt": salt.hex()}
         try:
             data = bytes(await client.post(CHAT_COMPLETIONS, body, msgspec.Raw))
         except EngineError as error:
@@ -67,5 +79,10 @@ async def take(client: VllmClient, *, takes_images: bool) -> tuple[dict[str, Exa
         made_tokens += (answer.usage and answer.usage.completion_tokens) or 0
         return probe_of(answer.prompt_token_ids, choices)
 
-    probe = await ask() if takes_images else None
-    return {"image": probe} if probe and probe == await ask() else {}, made_tokens
+    chats = {"forced call": _START_OF_A_CALL} | (
+        {"image": image_chat() | _ONE_LOGPROB} if takes_images else {}
+    )
+    probes = {
+        name: one for name, chat in chats.items() if (one := await ask(chat)) and one == await ask(chat)
+    }
+    return probes, made_tokens

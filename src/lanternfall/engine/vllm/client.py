@@ -487,6 +487,12 @@ class VllmClient(EngineClient):
         end = ENDS[answers[-1].choices[0].finish_reason]
         yield Output(tokens, end, warmed.cached_tokens if warmed else self._hit_of(answers[0]), last)
 
+    def _reasoning_of(self, generation: Generation, *, has_plugin: bool) -> ReasoningFilter:
+        passthrough, frees_tools = generation.sampling.passthrough, self.chat_route.frees_optional_tools
+        return ReasoningFilter(
+            passthrough, generation.repeated, has_plugin=has_plugin, frees_tools=frees_tools
+        )
+
     async def _true_ending(self, generation: Generation, answer: Answer) -> str | None:
         """Unstreamed, vLLM says `tool_calls` whenever it has parsed a call, even at the limit or after an abort."""
         (choice,) = answer.choices
@@ -494,7 +500,10 @@ class VllmClient(EngineClient):
             return choice.finish_reason
         is_short = len(choice.token_ids) < min(generation.max_tokens, await self.max_reply_tokens())
         if is_short and not any(choice.token_ids):  # They are hidden: see `ReasoningFilter`.
-            await self.see_a_later_token()
+            passthrough = generation.sampling.passthrough
+            # After a call that was required, vLLM tells the truth.
+            if not (passthrough and msgspec.json.decode(passthrough.fields).get("tool_choice") == "required"):
+                await self.see_a_later_token()
             return choice.finish_reason
         if await self._ends_a_reply(choice.token_ids[-1], generation.ignore_eos):
             return choice.finish_reason
@@ -526,7 +535,7 @@ class VllmClient(EngineClient):
         prompt, passthrough = generation.prompt, generation.sampling.passthrough
 
         async def ask() -> bytes:
-            reasoning = ReasoningFilter(passthrough, has_plugin=self.trial.continues)
+            reasoning = self._reasoning_of(generation, has_plugin=self.trial.continues)
             options = options_for(generation) | model | reasoning.options
             options |= {"vllm_xargs": {plugin.GRAMMAR_FIRST: 1}} if reasoning.needs_plugin else {}
             async with self._ask(generation._replace(handoff=None), options) as (body, check_cache):
@@ -612,7 +621,7 @@ class VllmClient(EngineClient):
             # A chat's opening comes before its fetch can fail, and must not rule out asking again without one.
             held, is_fetching = list[Output](), generation.handoff is not None
             has_plugin, made_tokens = self.trial.continues or generation.restores, 0
-            reasoning = ReasoningFilter(passthrough, generation.repeated, has_plugin=has_plugin)
+            reasoning = self._reasoning_of(generation, has_plugin=has_plugin)
             options = options_for(generation) | model | reasoning.options
             if has_plugin:
                 options |= plugin.fields_for(

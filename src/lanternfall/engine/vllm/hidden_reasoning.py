@@ -10,6 +10,7 @@ from typing import Any
 
 import msgspec
 
+from lanternfall.engine.remote.validation import member
 from lanternfall.protocol.sampling import Passthrough
 from lanternfall.protocol.tokens import TOKEN_BYTES
 
@@ -22,9 +23,14 @@ class ReasoningFilter:
     """Rewrites the answers to one request. It changes nothing unless that hides its reasoning."""
 
     def __init__(
-        self, passthrough: Passthrough | None, known: bytes = b"", *, has_plugin: bool = False
+        self,
+        passthrough: Passthrough | None,
+        known: bytes = b"",
+        *,
+        has_plugin: bool = False,
+        frees_tools: bool = False,
     ) -> None:
-        """`known` is what an earlier attempt gave for the reply's first tokens."""
+        """`known` is what an earlier attempt gave for the reply's first tokens. See `ChatRoute` for `frees_tools`."""
         self.is_on = self.needs_plugin = False
         self._known = memoryview(known).cast("I")
         self.options: dict[str, Any] = {}  # To add to the request.
@@ -32,7 +38,7 @@ class ReasoningFilter:
         if passthrough and passthrough.chat and _OPTION.encode() in passthrough.fields:
             fields = msgspec.json.decode(passthrough.fields)
             self.is_on = fields.get(_OPTION) is False
-            has_grammar = self.is_on and _has_grammar(fields)
+            has_grammar = self.is_on and _has_grammar(fields, frees_tools and not known.endswith(_STAND_IN))
             self.needs_plugin = has_grammar and has_plugin and not known.endswith(_STAND_IN)
             if self.needs_plugin or (self.is_on and not has_grammar):
                 self.options = {_OPTION: True}
@@ -64,10 +70,12 @@ def ends_in_a_stand_in(passthrough: Passthrough | None, tokens: bytes) -> bool:
     return tokens.endswith(_STAND_IN) and ReasoningFilter(passthrough).hides_steps
 
 
-def _has_grammar(fields: dict[str, Any]) -> bool:
+def _has_grammar(fields: dict[str, Any], frees_tools: bool) -> bool:
+    tools, choice = fields.get("tools") or (), fields.get("tool_choice")
+    is_free = frees_tools and choice in (None, "auto") and fields.get("parallel_tool_calls") is not False
+    is_free = is_free and not any(member(tool, "function", "strict") for tool in tools)
     return (
         fields.get("response_format") not in (None, {"type": "text"})
-        # Some parsers and flags give even an optional tool a grammar.
-        or bool(fields.get("tools") and fields.get("tool_choice") != "none")
+        or bool(tools and choice != "none" and not is_free)
         or bool(fields.get("structured_outputs"))
     )

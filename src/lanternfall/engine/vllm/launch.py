@@ -198,6 +198,12 @@ def parses_every_chat(flags: dict[str, str]) -> bool:
     return flags.get("--tool-call-parser", NONE) in map(repr, PARSERS_OF_EVERY_CHAT)
 
 
+def frees_optional_tools(flags: dict[str, str]) -> bool:
+    """GLM's parser, and a flag, give a grammar even to an optional tool that is not strict."""
+    is_default = flags.get("--tool-strict-level") in (NONE, repr("auto"))
+    return is_default and "glm" not in flags.get("--tool-call-parser", "glm")
+
+
 def _in_full(name: str) -> str:
     """vLLM takes any start of a flag's name that only one flag has."""
     meant = [each for each in KNOWN_FLAGS if each.startswith(name)]

@@ -15,6 +15,7 @@ PROMPT_TOKENS, CACHED_TOKENS = "vllm:prompt_tokens_total", "vllm:prompt_tokens_c
 _CACHE_CONFIG = "vllm:cache_config_info"
 _CACHE_USED = "vllm:kv_cache_usage_perc"
 _MADE = "vllm:generation_tokens_total"
+_PREEMPTED = "vllm:num_preemptions_total"
 _RUNNING = "vllm:num_requests_running"
 _WAITING = "vllm:num_requests_waiting"
 _ADAPTERS = "vllm:lora_requests_info"
@@ -25,7 +26,7 @@ MARK_METHOD, WAVE_METHODS = "PATCH", {"cut off": "PUT", "took a claim": "DELETE"
 _DRAFTS = "vllm:spec_decode_num_drafts_total"
 SLOT_METRICS = _ADAPTERS, _HTTP_REQUESTS
 PROGRESS_METRICS = _MADE, _RUNNING, _WAITING
-STATS_METRICS = _CACHE_CONFIG, _CACHE_USED, _DRAFTS, *PROGRESS_METRICS
+STATS_METRICS = _CACHE_CONFIG, _CACHE_USED, _DRAFTS, _PREEMPTED, *PROGRESS_METRICS
 _WANTED = (
     STARTED,
     READY,
@@ -36,6 +37,7 @@ _WANTED = (
     _CACHE_USED,
     HTTP_SECONDS,
     _DRAFTS,
+    _PREEMPTED,
     *SLOT_METRICS,
     *PROGRESS_METRICS,
 )
@@ -113,6 +115,7 @@ class Metrics:
             running=self.total(_RUNNING),
             waiting=self.total(_WAITING),
             made_tokens=self.total(_MADE),
+            preemptions=self.total(_PREEMPTED),
             ranks=self.ranks,
             server_requests=self._server_requests,
             may_draft=self.total(_DRAFTS) is not None or self.total(_MADE) is None,

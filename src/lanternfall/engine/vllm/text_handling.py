@@ -12,6 +12,7 @@ from lanternfall.engine.remote.client import PROBE_SALT, ChatRoute
 from lanternfall.engine.remote.errors import EngineError
 from lanternfall.engine.remote.evidence import NONE, Evidence, ReplyLimits
 from lanternfall.engine.vllm.client import VllmClient
+from lanternfall.engine.vllm.launch import frees_optional_tools
 from lanternfall.engine.vllm.sample_image import image_chat
 from lanternfall.engine.vllm.version import version_of
 from lanternfall.engine.vllm.wire import CHAT_COMPLETIONS, Answer, Tokenized
@@ -76,7 +77,11 @@ async def added_to(evidence: Evidence, client: VllmClient, *, takes_images: bool
             for more in ({}, TOOLS | {"tool_choice": "auto"}, _AS_TOKEN_IDS)
         ]
     )
-    client.chat_route = _chat_route(plain, as_ids)._replace(parses_tools=isinstance(with_tools, Answer))
+    route = _chat_route(plain, as_ids)
+    client.chat_route = route._replace(
+        parses_tools=isinstance(with_tools, Answer),
+        frees_optional_tools=not route.needs_messages and frees_optional_tools(evidence.traits),
+    )
     await client.learn_hits(await client.stats())
     most = default = await client.max_reply_tokens()
     room = client.window_tokens - 1

@@ -181,13 +181,15 @@ def length_failure(stream: Stream) -> EngineFailure | None:
     least = (request.sampling.min_tokens if request.sampling else 0) if may_stop else request.known_tokens
     least = min(least, request.sim_output_tokens or least)
     tokens = min(least, request.max_tokens, pool.cluster_state.window_tokens() - prompt_tokens)
-    needed_s = tokens * min(profile.step_s(1, prompt_tokens) for profile in pool.profiles)
-    if needed_s <= _HOPELESS * request.allowed_s:
-        return None
-    # A real engine that nobody has calibrated may be many times as fast as the default profile.
+    pods = pool.cluster_state.pods.values()
+    # A real engine that nobody has calibrated may be many times as fast as the default profile, or as slow.
     if pool.model.abilities.reports_limits and any(p.decode_d_ms == _DEFAULT_STEP_MS for p in pool.profiles):
-        return None
-    needed_s *= min([1.0, *(pod.load.slowdown for pod in pool.cluster_state.pods.values())])
+        models = [pod.load.model for pod in pods if pod.load.decodes]
+        needed_s = tokens * min([each.quickest_step_s if each else 0.0 for each in models], default=0.0)
+    else:
+        needed_s = tokens * min(profile.step_s(1, prompt_tokens) for profile in pool.profiles)
+        if needed_s > _HOPELESS * request.allowed_s:
+            needed_s *= min([1.0, *(pod.load.slowdown for pod in pods)])
     if needed_s <= _HOPELESS * request.allowed_s:
         return None
     rule = (
