@@ -19,7 +19,7 @@ log = logging.getLogger(__name__)
 MIN_REVIVAL_S = 2.0
 _UNCOUNTED_SILENCE_S = 4.0  # Longer, since a busy engine's counts can be short by chance.
 _PATIENCE_GROWTH, _PATIENCE_LASTS_S = 4, 600.0
-# With no count to go by. A call that has given no token loses little if it is made again, and a stream may lose all.
+# With no count to go by. A call with no token loses little if it is made again, and a stream may lose all.
 _PASSED_CALL_S, _PASSED_STREAM_S = 10.0, 30.0
 
 
@@ -70,7 +70,7 @@ class SilenceWatch:
     def on_scrape(self, sequences: list[RemoteSequence], preemptions: float | None) -> None:
         """Watches the requests that have long been silent, since an engine with other work never counts too few.
 
-        It takes calls in order, so one whose first token comes after a later probe's is lost, or slow on its way. And
+        It takes calls in order, so one that a later probe passes is lost, or slow on its way. And
         each of its steps gives a token to every stream that it has not preempted.
         """
         if preemptions is None or preemptions != self._preemptions:

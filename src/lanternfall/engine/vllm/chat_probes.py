@@ -1,8 +1,8 @@
-"""Chats that show what no logprob of a text does: how an engine prepares an image, and how its parser spells a call.
+"""Chats that show what no logprob of a text does: how an engine prepares an image, and how it spells a call.
 
-Their replies depend on rounding, so they are compared only as `exact_answers` are. vLLM keeps the backend of its first
-grammar, so the only one here is the forced call that would precede any client's: see `schemas`. An engine with no tool
-parser rejects it.
+Their replies depend on rounding, so they are compared only as `exact_answers` are. vLLM keeps the backend of its
+first grammar, so the only one here is the forced call that would precede any client's: see `schemas`. An engine
+with no tool parser rejects it.
 """
 
 import time

@@ -30,7 +30,7 @@ class ReasoningFilter:
         has_plugin: bool = False,
         frees_tools: bool = False,
     ) -> None:
-        """`known` is what an earlier attempt gave for the reply's first tokens. See `ChatRoute` for `frees_tools`."""
+        """`known` is what an earlier attempt gave for the reply's first tokens."""
         self.is_on = self.needs_plugin = False
         self._known = memoryview(known).cast("I")
         self.options: dict[str, Any] = {}  # To add to the request.
