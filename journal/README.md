@@ -1120,6 +1120,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [An archive of unsettled records filled every store disk, and the store stopped for good](bugs/bug-an-archive-filled-the-stores-disks.md)
 - [A disk that had lost its file of tenants restored with no error](bugs/bug-an-emptied-table-passed-for-unwritten.md)
 - [An engine's first grammar decided which schemas were enforced](bugs/bug-an-engines-first-grammar-decided-what-was-enforced.md)
+- [An export with many corrections paused streams](bugs/bug-an-export-of-corrections-paused-streams.md)
 - [An export of usage paid for everyone's streams](bugs/bug-an-export-paid-for-everyones-streams.md)
 - [One old backup with no manifest failed a sound restore](bugs/bug-an-old-backup-without-a-manifest-failed-a-restore.md)
 - [Nodes of 0.3.1 could join, and served a bound tenant outside](bugs/bug-an-old-node-joins-and-ignores-residency.md)
