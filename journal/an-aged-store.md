@@ -12,6 +12,7 @@ Its steps were run in turn on one store, with the changes made between them, and
 | `roll`'s limit of 180 s for a node | Two nodes took 168 and 152 s, and the third failed the roll. Most of that went in reading their disks | The limit begins once it has read that | Not run again at this age |
 | NATS's collections, which go through every key | With a million keys, 600 MB of large writes and reads took 6.9 s of CPU, against 3.4 with none | Past 100,000 keys, Go's default lets the heap double, where we had allowed a quarter | 3.2 s, and 647 MB against 356 |
 | An empty archive's first copy of the table | It did not end in any of three runs of several minutes, so no backup could be made. NATS goes through every key for each batch of 1,024, which took 0.4 s; any failed call began it all again; and no log was archived meanwhile | Batches are 16 times as large, a call is tried four times, and logs that press are copied between batches | 9 minutes, of which 4 were CPU. A backup then took 8 s, and its restore 93 s, with every key |
+| A start's two passes in Python, or three on a lone node | 15 to 21 µs of CPU for each key | What a full file holds is noted beside it, and counts while the file's CRC is the same (`block_notes.py`) | 1.8 µs, or 3.5 on a lone node, with 300,000 keys. The notes take a sixth of the table's size |
 | A list of keys | Cut at 100,000 without a word | It is read in pages | |
 | A scheduler's question whether there is any tenant | It listed them all | It asks for their count | |
 
@@ -19,7 +20,7 @@ Its steps were run in turn on one store, with the changes made between them, and
 
 ## What still grows
 
-- **A start reads every key three times,** at about 20 µs in all. The other nodes serve meanwhile, but a cold start waits for it.
+- **NATS reads every key twice at a start,** and the first start after an upgrade has no notes yet. The other nodes serve meanwhile, but a cold start waits for it.
 - **Memory.** A keeper and an archiver had about 1 GB each, and NATS 0.3 GB before the last change. The chart allows 4 GiB.
 - **An empty archive's first copy** holds the whole table, and its process grew to 2.2 GB. If all archives are empty, as after a restore, a backup fails until one has finished.
 - **Keepers' summaries** take seconds of CPU, so peers are compared only every minute or two, and a keeper may warn of a slow round trip that is only that.

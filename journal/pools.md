@@ -115,6 +115,16 @@ We kept the rule because the loss that it prevents is far deeper. Where the othe
   | Its own need, or half of the fleet's | 92, 94 and 98% | 0 to 25% more |
   | 42% of the fleet's need | 98, 100 and 100% | 0 to 36% more |
 
+- **A weaker rule lost too.** A later trial charged only a part of the list price, to spread pods where that is cheap. It gains little there, since the sizer already spreads them, and where one region is far cheaper it costs nearly as much as the whole rule. These are single fluid runs, with a reclaim of 65 to 70%.
+
+  | The cheap region's price | Worst minute with no rule | With 0.3 of the list price | With all of it |
+  |---|--:|--:|--:|
+  | 0.3 | 69% | 87%, for 66% more dollars | 92%, for 72% more |
+  | 0.4 | 66% | 84%, for 22% more | 92%, for 25% more |
+  | 0.55 | 86% | 89%, for 2% more | The same |
+  | 0.7 | 91% | No change | No change |
+
+  One of two regions holds at least half of the spot pods, so losing 70% of those takes 35% of them. No placement holds that within the reserve, and every rule that does must buy dearer pods all day.
 - The campaign with pools reaches the rule, on 4 of its first 24 seeds.
 
 ## Two kinds against one

@@ -1,6 +1,6 @@
 # A store leader that has just been deposed can deny a write
 
-**Status:** open
+**Status:** fixed for tenants, and given up for other reads
 
 **Found by:** a model that read the journal. It has not been seen with a trust of 1 s. With 2.5 s, [six reads did so](../what-the-store-spends.md#how-long-a-commit-proves-leadership).
 
@@ -16,6 +16,6 @@ It takes two cuts, of which the later falls within a second of such a call, and 
 | The commit goes beside the read | It costs less time, but as many commits, and each total that a settler writes begins with a read. Nor is either option a proof: NATS gives a client the first answer of any server that believes that it leads, and does not say whose it was |
 | Pacers hold each call for votes for 1 s | This one is a proof. Any majority has a node that took the last commit, so the winner had that entry before it stood. But at a start all nodes stand within a second, so nearly every first election would be split, and each hand-over would take 1 s and not 50 ms |
 
-**What limits the harm.** Leases, tenants, settings and totals change only by compare-and-set, which a stale read makes fail. A mark rests on confirmed appends.
+**What was fixed.** Leases, tenants, settings and totals change only by compare-and-set, which a stale read makes fail, and a mark rests on confirmed appends. But an edit of a tenant that changes nothing is confirmed with no write, so `revoke --all` could have passed over a key that the successor had just added. Each such read now follows a commit of its own, at the cost of one round trip.
 
-**Test.** `tests/runtime/test_store.py::test_a_leader_that_was_deposed_just_after_a_write_denies_nothing`, which is expected to fail.
+**Test.** `tests/runtime/test_store.py::test_a_leader_that_was_deposed_just_after_a_write_denies_nothing`, whose second case is expected to fail.

@@ -9,11 +9,12 @@ from unittest.mock import AsyncMock, Mock, patch
 import pytest
 import uvloop
 
+from lanternfall.cluster.store.witness import WitnessedTable
 from lanternfall.cluster.tenants.table import TENANTS_TABLE
 from lanternfall.runtime import store, store_connection
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
 from lanternfall.runtime.store import NO_MESSAGE, StoreConnection
-from tests.known_issues import known_issue
+from tests.known_issues import failing
 from tests.runtime.test_rpc import until
 
 
@@ -227,8 +228,8 @@ async def test_a_recent_write_to_a_stream_spares_its_readers_the_empty_commit(mo
     assert subjects[2:] == ["PURGE.log"]
 
 
-@known_issue
-async def test_a_leader_that_was_deposed_just_after_a_write_denies_nothing():
+@pytest.mark.parametrize("kind", [WitnessedTable, failing(store.Table)])
+async def test_a_leader_that_was_deposed_just_after_a_write_denies_nothing(kind):
     """Its successor has confirmed the key. It can commit nothing more, but still answers."""
 
     async def request(subject, *_, **__):
@@ -241,7 +242,7 @@ async def test_a_leader_that_was_deposed_just_after_a_write_denies_nothing():
     connection = StoreConnection([], b"", 3)
     connection._client = Mock(request=request)
     with patch.object(store_connection, "time", Mock(monotonic=lambda: 0.0)), suppress(store.StoreAway):
-        await (table := store.Table(connection, "table")).put("other", b"")
+        await (table := kind(connection, "table")).put("other", b"")
         assert (await table.get("key")).revision
 
 

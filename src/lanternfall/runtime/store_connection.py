@@ -176,14 +176,15 @@ class StoreConnection:
     def note_reached(self, stream: str, seq: int) -> None:
         self.reached[stream] = max(self.reached.get(stream, 0), seq)
 
-    async def confirm_leader(self, stream: str) -> None:
+    async def confirm_leader(self, stream: str, *, afresh: bool = False) -> None:
         """Call before a read. A leader that is cut off answers for some seconds after another has taken over.
 
-        A write that was confirmed lately shows who leads. Otherwise callers share one empty commit.
+        A write that was confirmed lately shows who leads. Otherwise callers share one empty commit. A successor
+        may have been elected since either, so `afresh` always makes a new one.
         """
         if self.replicas == 1 and await self.ask_copies() == 1:
             return
-        commit = self._commits.get(stream)
+        commit = None if afresh else self._commits.get(stream)
         if not (
             commit and commit.connection == self.count and time.monotonic() < commit.asked_s + _LEADS_FOR_S
         ):
@@ -438,9 +439,9 @@ class RelayedConnection(StoreConnection):
         patience_s = _FORGETTING * (self._patient_until_s - time.monotonic())
         return super().ask_for_batch(subject, query, max(patience_s, within_s))
 
-    async def confirm_leader(self, stream: str) -> None:
+    async def confirm_leader(self, stream: str, *, afresh: bool = False) -> None:
         _ = self.client  # Brings `count` up to date, so that no commit on an earlier connection counts.
-        await super().confirm_leader(stream)
+        await super().confirm_leader(stream, afresh=afresh)
 
     async def keep(self) -> None:
         main = self._main

@@ -1,6 +1,7 @@
 """What nodes tell each other of their tables stays small as the store ages, and hides no loss."""
 
 import asyncio
+import shutil
 import signal
 from random import Random
 
@@ -9,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.cluster.manifest import read_manifest
-from lanternfall.cluster.store import replicas, reports, summaries
+from lanternfall.cluster.store import disk, lone_disk, replicas, reports, summaries
 from lanternfall.cluster.store.comparison import Comparison
 from lanternfall.cluster.store.replicas import Limits, Reader, Replica, Run, Value, key_digest
 from lanternfall.cluster.store.server import StoreSite
@@ -18,6 +19,7 @@ from lanternfall.runtime.store import Table
 from tests.cluster.store import test_last_copies
 from tests.cluster.store.test_replicas import TABLE, keys, write
 from tests.cluster.store.test_store import patiently
+from tools.audit.store.harm import HARMS
 
 store = test_last_copies.store
 
@@ -91,6 +93,46 @@ def test_a_look_goes_through_only_the_recent_keys_and_misses_no_loss(tmp_path, m
         )
         before, whole_before = now, whole
     assert len(now.older_keys) > 100
+
+
+@pytest.fixture
+def noted_files(tmp_path, monkeypatch):
+    """A table of ten files, on a disk that has been read once."""
+    monkeypatch.setattr(replicas, "_NOTED_KEYS", 5)
+    files = write(tmp_path, keys(*(f"k{n % 80}" for n in range(99))), TABLE, "usage")
+    Reader(tmp_path).read()
+    return files
+
+
+def read_afresh(root):
+    return replace(Reader(root).read()["usage"], read_at_ns=0)
+
+
+def test_a_start_parses_only_a_tables_last_file(tmp_path, noted_files, monkeypatch):
+    def records_in(content, parse=disk.records_in):
+        sizes.append(len(content))
+        return parse(content)
+
+    sizes, last_bytes = [], (noted_files / "9.blk").stat().st_size
+    with monkeypatch.context() as patch:
+        patch.setattr(disk, "records_in", records_in)
+        disk.mend_header_lengths(tmp_path)
+        quick = read_afresh(tmp_path)
+        assert not lone_disk._has_lost_keys(noted_files.parent, lone_disk.Expected({}, 99, key_count=80))
+    assert sum(sizes) == 4 * last_bytes
+    shutil.rmtree(tmp_path / "notes")
+    assert quick == read_afresh(tmp_path)
+
+
+@pytest.mark.parametrize("spoiled", ["jetstream/$G/streams/usage/msgs/3.blk", "notes/usage-3-v1"])
+@pytest.mark.parametrize("harm", ["flipped", "cut short", "removed"])
+def test_its_notes_hide_no_damage(tmp_path, noted_files, spoiled, harm):
+    HARMS[harm](tmp_path / spoiled, (tmp_path / spoiled).stat().st_size // 2 + 40)
+    has_lost = lone_disk._has_lost_keys(noted_files.parent, lone_disk.Expected({}, 99, key_count=80))
+    assert has_lost == spoiled.endswith(".blk")
+    quick = read_afresh(tmp_path)
+    shutil.rmtree(tmp_path / "notes")
+    assert quick == read_afresh(tmp_path)
 
 
 @pytest.mark.live

@@ -28,7 +28,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from lanternfall.cluster.store import s2
+from lanternfall.cluster.store import block_notes, s2
 from lanternfall.cluster.store.monitor import SET_ASIDE_LABELS
 from lanternfall.config.errors import InputError
 from lanternfall.native.highway import highway_hash
@@ -359,8 +359,8 @@ def _true_headers_bytes(record: Record) -> int:
 def mend_header_lengths(disk: Path) -> None:
     """NATS would serve such a message with part of its body missing, or with part of its headers in it."""
     for path in (path for stream in streams_in(disk) for path in blocks_in(stream)):
-        at = 0
-        for record in records_in(memoryview(read_if_present(path) or b"")):
+        at, content = 0, memoryview(read_if_present(path) or b"")
+        for record in () if block_notes.read(path, content) else records_in(content):
             if has_a_false_length(record):
                 log.error("a message's length was damaged, and is mended", extra={"file": str(path)})
                 with path.open("r+b") as file:

@@ -22,7 +22,7 @@ from lanternfall.cluster.store import disk
 from lanternfall.cluster.store.archive.holdings import MANIFEST, Expected, Manifest, unpack
 from lanternfall.cluster.store.archive.ranges import without
 from lanternfall.cluster.store.archive.shelf import FOLDER, Kind, Shelf, Span
-from lanternfall.cluster.store.replicas import read_limits
+from lanternfall.cluster.store.replicas import key_digest, noted, read_limits
 from lanternfall.cluster.store.restored_log import FileWriter
 from lanternfall.cluster.store.server import RestrictedServer, StoreSite, private_server
 from lanternfall.cluster.store.sources import DiskSource
@@ -64,14 +64,17 @@ def require_whole_streams(root: Path) -> None:
 
 
 def _has_lost_keys(table: Path, archived: Expected) -> bool:
-    keys = set[bytes]()
+    keys = set[str]()
     for path in disk.blocks_in(table):
-        end = 0
-        for at, record in disk.intact_in(path, memoryview(path.read_bytes()), past_damage=True):
+        end, content = 0, memoryview(path.read_bytes())
+        if held := noted(path, content):
+            keys.update(held.keys)
+            continue
+        for at, record in disk.intact_in(path, content, past_damage=True):
             if at > end:  # NATS reads no file past its first bad record.
                 return True
             end += record.size_bytes
-            keys.update([record.subject] * record.is_message)
+            keys.update([key_digest(record.subject)] * record.is_message)
     return _last_in(table) < archived.last or len(keys) < archived.key_count
 
 

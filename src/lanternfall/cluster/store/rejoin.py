@@ -116,7 +116,7 @@ class Admission:
             me.committed = await asyncio.to_thread(disk.committed_indexes, site.disk)
         elif disk.is_sealed(site.disk):
             if was_run_by_older_release(site.disk):  # It noted no floors, so what has gone is taken on trust.
-                self.reader.accept(await asyncio.to_thread(Reader(site.disk).read))
+                self.reader.accept(await asyncio.to_thread(Reader(site.disk, is_checked=False).read))
             disk.drop_indexes(site.disk)
             await asyncio.to_thread(disk.mend_header_lengths, site.disk)
             await verify_checksums(site)

@@ -24,7 +24,7 @@ import msgspec
 from isal import isal_zlib
 from msgspec import Struct
 
-from lanternfall.cluster.store import disk
+from lanternfall.cluster.store import block_notes, disk
 from lanternfall.cluster.store.archive.ranges import Ranges, reach
 from lanternfall.runtime.process import read_if_present
 
@@ -34,6 +34,7 @@ _RUN_MESSAGES = 1024
 _RECENT_KEYS = (
     50_000  # Of a table, about a month's. Each read goes through two or three times as many at most.
 )
+_NOTED_KEYS = 5000  # A file with fewer is quick to read.
 _EXPIRY_SLACK_NS = 60 * 10**9
 _GROWING_S = 60.0
 _FLOORS = "floors"
@@ -263,6 +264,11 @@ def _extend(runs: list[Run], run: Run) -> None:
         runs.append(run)
 
 
+def noted(block: Path, content: memoryview) -> Replica | None:
+    """Returns what that file holds, if it is known to be sound."""
+    return msgspec.msgpack.decode(note, type=Replica) if (note := block_notes.read(block, content)) else None
+
+
 @dataclass
 class _Block:
     """One file of a stream. NATS only appends to a file, cuts it short, or puts another in its place."""
@@ -274,6 +280,7 @@ class _Block:
     was_altered: bool = False
     has_bad_checksum: bool = False
     held: Replica = field(default_factory=Replica)
+    noted_crc: int | None = None
 
     def read(self, path: Path, buffer: bytearray, is_table: bool, verifies: bool) -> None:
         """`buffer` is reused, since fresh memory for a whole file costs more than to read it and check it."""
@@ -285,6 +292,9 @@ class _Block:
             self.was_altered = status.st_ino == self.inode and len(content) >= self.size_bytes
             self.size_bytes, self.crc, self.held, self.has_bad_checksum = 0, 0, Replica(), False
         self.inode, self.version = status.st_ino, (len(content), status.st_mtime_ns)
+        if is_table and not self.size_bytes and (held := noted(path, content)):
+            self.size_bytes, self.held = len(content), held
+            self.crc = self.noted_crc = isal_zlib.crc32(content)
         start, key = self.size_bytes, disk.checksum_key(path)
         table = path.parents[1].name if is_table else None
         for record in disk.records_in(content[start:]):
@@ -295,6 +305,12 @@ class _Block:
                 self.has_bad_checksum |= verifies and record.checksum != disk.checksum_of(record, key)
                 self.has_bad_checksum |= verifies and disk.has_a_false_length(record)
         self.crc = isal_zlib.crc32(content[start : self.size_bytes], self.crc)
+
+    def note(self, path: Path) -> None:
+        is_sound = self.size_bytes == self.version[0] and not (self.has_bad_checksum or self.was_altered)
+        if self.noted_crc != self.crc and is_sound and len(self.held.keys) >= _NOTED_KEYS:
+            block_notes.write(path, self.size_bytes, self.crc, msgspec.msgpack.encode(self.held))
+            self.noted_crc = self.crc
 
     def _add(self, record: disk.Record, table: str | None) -> None:
         label = b"%d%b%b" % (record.at_ns, record.subject, record.headers)
@@ -339,7 +355,9 @@ def _keys_in(blocks: list[_Block], earlier: dict[str, Value]) -> dict[str, Value
 class Reader:
     """Reads a disk's replicas again and again: each time the files that have changed, and one other in turn."""
 
-    def __init__(self, root: Path) -> None:
+    def __init__(self, root: Path, *, is_checked: bool = True) -> None:
+        """Unless `is_checked`, what is there at first may have bad checksums or lengths."""
+        self._is_checked = is_checked
         self._root, self._blocks, self._turn = root, dict[Path, _Block](), 0
         self._reading = threading.Lock()  # A thread that was reading goes on when its caller is cancelled.
         self._buffer = bytearray(_BLOCK_BYTES)
@@ -357,6 +375,8 @@ class Reader:
                 list(self._blocks.values())[self._turn].version = (0, 0)
             found: dict[Path, _Block] = {}
             replicas = {each.name: self._read_stream(each, found) for each in disk.streams_in(self._root)}
+            if self._blocks.keys() - found.keys() or not self._has_read:
+                block_notes.keep_only(self._root, list(found))
             self._blocks, self._has_read = found, True
             return replicas
 
@@ -423,7 +443,7 @@ class Reader:
 
     def _read_stream(self, folder: Path, found: dict[Path, _Block]) -> Replica:
         replica, blocks = Replica(folder.name, self._limits_of(folder)), list[_Block]()
-        for path in disk.blocks_in(folder):
+        for path in (paths := disk.blocks_in(folder)):
             block = self._blocks.get(path) or _Block()
             try:
                 status = path.stat()
@@ -433,6 +453,8 @@ class Reader:
                 continue
             found[path], held = block, block.held
             blocks.append(block)
+            if self._is_checked and path is not paths[-1]:
+                block.note(path)
             for run in held.runs:
                 _extend(replica.runs, run)
             replica.size_bytes += held.size_bytes

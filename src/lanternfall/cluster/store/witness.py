@@ -9,6 +9,7 @@ from pathlib import Path
 
 from lanternfall.cluster.store import disk
 from lanternfall.cluster.tenants.table import TENANTS_TABLE
+from lanternfall.protocol.node import StoreEntry
 from lanternfall.records.jetstream import USAGE_TABLE, UsageTable
 from lanternfall.runtime.node import CONTROL_TABLE
 from lanternfall.runtime.store import Table
@@ -17,6 +18,11 @@ _PREFIX, _TABLES = "witnessed.", (CONTROL_TABLE, TENANTS_TABLE)
 
 
 class WitnessedTable(Table):
+    async def get(self, key: str) -> StoreEntry:
+        """An edit that changes nothing is confirmed on this read alone, so it trusts no earlier commit."""
+        await self.connection.confirm_leader(self.name, afresh=True)
+        return await super().get(key)
+
     async def put(self, key: str, value: bytes, *, revision: int | None = None, keep_s: int = 0) -> int:
         written = await super().put(key, value, revision=revision, keep_s=keep_s)
         if written and await self.connection.ask_copies() == 1:
