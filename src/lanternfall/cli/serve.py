@@ -306,7 +306,9 @@ def node(
         env = {"LANTERNFALL_STORE": store, "LANTERNFALL_SECRET_FILE": str(secret_file.resolve())}
         folder, certificates = commands.resolve().parent, Tls(tls) if tls else None
         settings = read_commands(commands)
-        provider = partial(CommandProvider, settings, folder, env, certificates, published_regions)
+        provider = partial(
+            CommandProvider, settings, folder, env, certificates, published_regions, state=state
+        )
         provider = partial(
             PricedProvider, provider, settings.price_feeds(folder), directory=folder, env=settings.env
         )
