@@ -58,7 +58,7 @@ and a stream that was already made had not opened after 20 s. With the rule of t
 the logs told of 6 ended routes, and 3 leaders changed. In one run of these rules, each fetch took 2 s, all 67 writes succeeded, and no route or leader changed.
 
 **A cold start waits for the slowest node's disk.** No node votes until every node has read its files, which took 2.8 s for 1.4 GB in 72,000 cached entries. When all nodes were killed at 1,440 servers, the store's disks wrote nothing for 135 s.
-Four machines were busy for the first 40 s, and the fifth's host withheld over 60% of its time. The run's logs were lost, so this is inferred from `vmstat`.
+No rule can skip that node: of three, it may have the only sound copy of a write, since no node can tell whether its own disk is old. Only [the reading can be made quicker](an-aged-store.md). Four machines were busy for the first 40 s, and the fifth's host withheld over 60% of its time. The run's logs were lost, so this is inferred from `vmstat`.
 
 ## What a client costs
 

@@ -1,6 +1,6 @@
 # A23: Some of the store's traffic is not paced
 
-**Status:** fixed for answers and for large writes, given up for the opening of a connection, and open for heartbeats, leases and a closed port
+**Status:** fixed for answers and for large writes, and given up for the opening of a connection, heartbeats and leases
 
 **Found by:** a model that read the manual
 
@@ -20,6 +20,15 @@ In the other direction, schedulers and commands write settings and tenants. The 
 **What is left.** A process learns its quota from the store, so its first calls cannot keep to it, and any number of commands may run. Heartbeats, leases and
 a waiting store node's questions are unpaced too. All of these fit in the spare quota unless a twin is using it, which is [A24](bug-a24-more-pods-than-quotas.md).
 A client that could not reach the pacer's port used to warn and go on unpaced, for deployments of `4dbbd817`. It now does without that store node, and names the port.
+
+**Why small calls stay unpaced.** These were worked out from the quotas of the fleets `laptop`, `lanternfall` and `servers`, and none was run.
+
+| Option | Why not |
+|---|---|
+| Pace each node at its part of what is left for small calls | On `servers` that is 341 bytes a second, so a pod would take seconds to open a connection |
+| Pace each at a scheduler's part | The parts no longer add up to any bound, and a controller's lease waits behind its own large writes |
+| Keep their part apart from the twin's quota | It takes 0.1 to 0.9% of the bandwidth for KV cache at all times. The excess that it prevents is some tens of KB a second, and only while a twin sends at its full rate |
+| Keep a second spare quota for all calls | It takes 1.7 to 3.8% of that bandwidth |
 
 **Test.** `tests/cluster/store/test_far_clients.py` and `test_pacer.py`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A table with no readable record was taken for one that had never been written.
 
-**Fix.** On a store of one node, each write to a tenant or to the settings is followed by a note of its revision in the usage table, before it is confirmed (`cluster/store/witness.py`). A disk whose key is older than its note is refused by the node, and fails a restore unless another source has that write. It now takes the loss of two files, in two tables. On a disk of 0.4.0, which has no notes, the restore fails if a table is empty and the disk's own archive has writes to it.
+**Fix.** On a store of one node, each write to a tenant or to the settings is followed by a note of its revision in the usage table, before it is confirmed (`cluster/store/witness.py`). A disk whose key is older than its note is refused by the node, and fails a restore unless another source has that write. It now takes the loss of two files, in two tables. On a disk of 0.4.0, which has no notes, the restore fails if a table is empty and a source that is no later has writes to it. A first form asked only the disk's own archive, and a model that tested it passed an older backup instead.
 
 **Test.** `tests/cluster/store/archive/test_lost_revocations.py` and `tests/cluster/store/test_emptied_tables.py`.
 

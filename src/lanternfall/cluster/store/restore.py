@@ -261,7 +261,9 @@ class Merge:
                 if not any(_is_later(each, source) for each in sound):
                     labels.append(source.label)
             elif copy.messages and not any(on_disk.messages for _, on_disk in disks):
-                labels += [each.label for each in own if not each.is_half_made]
+                # A disk that is older than this copy may be from before the table's first write.
+                emptied = (each for each, _ in disks if each in own or not _is_later(source, each))
+                labels += [each.label for each in emptied if not each.is_half_made]
         return labels
 
     def _merge_table(self, table: str, config: Config) -> Restored:
