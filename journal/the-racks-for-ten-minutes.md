@@ -8,3 +8,5 @@ Do 480 racks hold 25,000 requests/s for ten minutes, and then through herding, a
 If refusals come in bursts again, what causes them?
 
 We start a few more machines than the 140 that the drill needs, and leave out those whose hosts withhold most before the load. None is left out of a score.
+
+**The second question, written during the second run.** Usage keeps up. Does a successor catch up at this load, and are the totals then exact? Once the scored time is over, we kill all four settlers.
