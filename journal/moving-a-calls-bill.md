@@ -37,6 +37,8 @@ The campaign's check had also stopped asking that the rows have the longest try.
 | At 1.3 million in a tenant's hour, each of the 32 values would pass the store's 8 MiB, and stop the partition's totals | Keys form a tree, with 2,048 corrections in each. It branches by time of arrival, since a hash would have every save rewrite every key |
 | Release 0.4.0 drops the carriers from its checkpoint, so 32 calls had 33 bills after a roll back and forth | The ring's position is also in a key of its own. A settler that follows one of 0.4.0 reads the verdicts that it missed, up to 20,000 entries back |
 
+Our first draft applied a withdrawal as soon as a settler had looked its verdict up. Two settlers then applied it at different places in the log, and moved the bill to different tries: 4 of 300 random orders ended with two bills. The settler now appends what it found, and applies that when it reads it back, as it does a verdict. None of 1,000 orders then did.
+
 A run on many machines showed one more. At 6,250 requests/s in a partition, more than 10,000 claims were always contested, so every call got a carrier: 0.7 MB/s of writes, and a memory of 21 s. But such a call's verdict still waits until every trio has shipped, so any earlier rival is known by then. Now only a call with a rival gets one.
 
 **What is left.** While 0.4.0 serves an export, that has no corrections. What it settled before its last 20,000 entries keeps the bills that it gave. To read further back would hold up the new settler's start: at full load those entries are 20 s of the log.

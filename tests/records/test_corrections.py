@@ -9,11 +9,13 @@ from msgspec.structs import replace
 from lanternfall.api.usage import usage_body
 from lanternfall.records import corrections, usage
 from lanternfall.records.corrections import NO_BILL, Rebill, save_rebills
+from lanternfall.records.facts import Resumes
 from lanternfall.records.log import Kind
 from lanternfall.records.spares import spares_in
 from lanternfall.records.usage import Query, add_usage, export_usage, read_time_s
 from lanternfall_lab.emulation.memory_log import MemoryTable
 from tests.records.rig import DEADLINE_MS, NOON_MS, Rig, ended, request
+from tests.records.test_bills import corrected_bills
 from tests.records.test_usage import HOUR_MS, verdict
 
 WHOLE, PART = (1, 100, 0, 10, 0, 0, 0), (1, 100, 0, 4, 0, 0, 0)
@@ -90,3 +92,34 @@ async def test_many_corrections_are_exported_in_short_turns(monkeypatch):
         done.append(0)
         await asyncio.sleep(0)
     assert making.result().count(b"request_id") == 20_000 and sum(done) == 40_000 and max(done) < 3000
+
+
+@pytest.mark.parametrize("seed", range(30, 50))
+async def test_late_tries_and_withdrawals_leave_the_best_bill_whichever_settlers_read_them(seed):
+    """Each call has a completion that is billed with no receipt, and then withdrawn."""
+    rng, rig, late, best = Random(seed), Rig(), [], {}
+    await rig.mark(NOON_MS - 1800_000)
+    for call in range(4):
+        sent, *others = rng.sample(range(10), 3)
+        named = {"resumes": Resumes.NEVER, "call": b"%d" % call}
+        await rig.ship(unsent := ended(request(call), is_unsent=True, **named))
+        ends = [replace(unsent, step=2, ending="cancelled", reason="scheduler_lost", position=sent)]
+        for n, position in enumerate(others, 1):
+            ref, ending = request(call, 4 * n, NOON_MS + n * HOUR_MS), rng.choice(("completed", "cancelled"))
+            ends.append(ended(ref, ending=ending, position=position, **named))
+        completions = (each for each in ends if each.ending == "completed")
+        winner = next(completions, max(ends, key=lambda each: each.position))
+        best[winner.request.id] = winner.position
+        late += ends
+    for minutes in 1, 7 * 60, 7 * 60 + 15:
+        await rig.mark(NOON_MS + 60_000 * minutes)
+        await rig.settle()
+    runners = [rig.runner(), rig.runner()]
+    for end in rng.sample(late, len(late)) + rng.sample(late, 4):
+        await rig.ship(end)
+        for _ in range(rng.randrange(4)):
+            runners[0] = rng.choice((runners[0], rig.runner()))
+            await rng.choice(runners).run_round()
+    for runner in *runners, None:
+        await rig.settle(runner)
+    assert await corrected_bills(rig) == best

@@ -34,6 +34,7 @@ class Carrier(Struct, frozen=True, array_like=True, gc=False):
     is_in_doubt: bool = False
     is_free: bool = False  # It was withdrawn, and none of it was sent.
     turns: int = 0  # How many times it has been corrected.
+    steps: int = 0  # Of the last `Truth` about it.
 
     @classmethod
     def of(cls, key: bytes, verdict: Verdict, completed_ms: int) -> Self:

@@ -14,7 +14,6 @@ from lanternfall.records.horizons import NOTHING_COUNTED, Horizon, Lull, Schedul
 from lanternfall.records.log import Table
 from lanternfall.records.marks import FOREVER_MS, CoverageState
 from lanternfall.records.tries import TriesState
-from lanternfall.records.truths import Truth
 
 
 class HeldUp(NamedTuple):
@@ -90,7 +89,6 @@ class Checkpoint(Struct, frozen=True, kw_only=True, tag=1):
     carriers: bytes = b""
     has_carriers: bool = False  # Release 0.4.0 drops those two.
     longest_wait_ms: int = 0  # From the arrival of any request to its verdict.
-    truths: list[Truth] = []  # They were found as it was saved, so its carriers lack them.
 
 
 _decode = msgspec.msgpack.Decoder(Checkpoint).decode

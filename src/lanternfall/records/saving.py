@@ -6,7 +6,6 @@ from functools import partial
 from typing import Any, TypeVar
 
 import msgspec
-from msgspec.structs import replace
 
 from lanternfall.protocol.node import StoreEntry
 from lanternfall.records.carriers import Carriers, Head
@@ -20,7 +19,7 @@ from lanternfall.records.rereading import reread, verdicts_between
 from lanternfall.records.settler import Settler
 from lanternfall.records.spares import Spares
 from lanternfall.records.tasks import finish_all, map_concurrently
-from lanternfall.records.truths import Truth, find_truths
+from lanternfall.records.truths import find_truths
 from lanternfall.records.usage import Settled, add_usage, last_counted, save_settled
 from lanternfall.records.verdicts import Verdict
 from lanternfall.records.waivers import MAX_CHUNKS, Calls
@@ -188,23 +187,19 @@ class Saver:
         lasting_holes, late = holes_of(doubted, settler.coverage), settler.late_ends.copy()
         settled, now_ms = Settled(counted_ms, checkpoint.horizons), settler.now_ms
         is_new = stored.through < checkpoint.through or (stored.through == checkpoint.through and is_working)
+        rebills = settler.waivers.rebills.copy()
         head = Head(checkpoint.through, checkpoint.carrier_chunks, checkpoint.carriers)
-        truths: list[Truth] = []
         chunks = [
             *self._unsaved_chunks("calls", settler.calls, stored.call_chunks[1]),
             *self._unsaved_chunks("carriers", settler.carriers, stored.carrier_chunks[1]),
         ]
 
         async def add(begun_ms: int) -> None:
-            if doubted or late:
-                find = partial(find_truths, self._log, self._bare_table, doubted, late)
-                truths.extend(await self._call(find))
-            for truth in truths:
-                settler.waivers.revise(truth, now_ms)
-            spares = Spares(settler.waivers.rebills.copy(), [*lasting_holes, *expired.values()])
+            truths = await self._call(partial(find_truths, self._log, self._bare_table, doubted, late))
+            spares = Spares(rebills, [*lasting_holes, *expired.values()], truths)
             await self._call(partial((await spares.save(self._table)).append, self._log, self._partition))
             settler.retention.note_saved(expired)
-            del settler.waivers.rebills[: len(spares.rebills)]
+            del settler.waivers.rebills[: len(rebills)]
             del settler.late_ends[: len(late)]
             await add_usage(self._totals, self._partition, verdicts, checkpoint.through, note_added, begun_ms)
             del settler.uncounted[: len(verdicts)]
@@ -220,7 +215,7 @@ class Saver:
         if is_new and (head.chunks, head.tail) != (self._saved_head.chunks, self._saved_head.tail):
             await self._table.put(self._head_key, pack(head))
             self._saved_head = head
-        key, checkpoint = checkpoint_key(self._partition), replace(checkpoint, truths=truths)
+        key = checkpoint_key(self._partition)
         if is_new and await self._table.put(key, stored_form(checkpoint), revision=revision):
             self.saved_through = checkpoint.through
             if holes != self._saved_holes:  # Before the totals are said to have got that far.

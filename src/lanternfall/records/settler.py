@@ -42,6 +42,7 @@ from lanternfall.records.retirements import (
     stopped_tags,
     tag_of,
 )
+from lanternfall.records.spares import spares_in
 from lanternfall.records.traces import decode_traces, each_trace, trace_of
 from lanternfall.records.truths import is_withdrawal
 from lanternfall.records.unread import UnreadPages
@@ -123,8 +124,6 @@ class Settler:
         self._reached_ms = 0  # No trio has been silent since before this time.
         self.waivers = Waivers(calls, start, carriers)
         self.carriers = self.waivers.carriers
-        for truth in start.truths:
-            self.waivers.revise(truth, self.now_ms)
         self._pages: OrderedDict[int, Page] = OrderedDict()  # The least recently used is first.
         self._held = 0
         self._unheld_until_ms = (
@@ -365,6 +364,8 @@ class Settler:
             self.now_ms = max(self.now_ms, mark.through_ms)
         elif entry.kind is Kind.TRACES:
             self.retention.traced_ms = max(self.retention.traced_ms, decode_traces(entry.body).begun_ms)
+            for truth in spares_in(entry.body).truths:
+                self.waivers.revise(truth, self.now_ms)
         else:
             page = self._use(entry.page)
             if entry.kind is Kind.FACTS:

@@ -456,7 +456,8 @@ class _Stages:
         began_s = loop.time()
         while True:
             await rest(pace.round_s)
-            is_busy = self._settler.uncounted or self._settler.late_ends or self._has_more
+            settler = self._settler
+            is_busy = settler.uncounted or settler.late_ends or settler.waivers.rebills or self._has_more
             if loop.time() >= began_s + (pace.usage_s if is_busy else pace.idle_s):
                 began_s = loop.time()
                 await self._save(is_working=not self._is_log_away)

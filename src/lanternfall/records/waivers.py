@@ -256,13 +256,19 @@ class Waivers:
         call, completed_ms = _call_and_end(verdict)
         first, second = self.carriers.get(key := _key_of(call)), self._second(key)
         known = next((each for each in (first, second) if each and each.request_id == verdict.id), None)
+        if known and known.steps >= truth.steps:
+            return
         # A bill that was moved away, and then forgotten, has had its first turn.
         was = known or replace(Carrier.of(key, verdict, completed_ms), turns=0 if call else truth.steps)
         now = replace(
-            was, completion_tokens=truth.sent_tokens, completed_ms=truth.completed_ms, is_free=truth.is_free
+            was,
+            completion_tokens=truth.sent_tokens,
+            completed_ms=truth.completed_ms,
+            is_free=truth.is_free,
+            steps=truth.steps,
         )
         now = self._rebill(tenant, was, now, now_ms)
-        if known and now != known:
+        if known:
             self.carriers.put(now)
         if known is first and second:
             self._compare(tenant, call, now, replace(second, key=key), now_ms)

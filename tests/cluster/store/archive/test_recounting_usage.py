@@ -286,9 +286,10 @@ def test_lost_corrections_and_lasting_holes_are_put_back_from_the_log(lost_s):
         earlier = store.table.copy()
         spares = Spares([refund(n, 5000, 1000 * at_s)], [(n * 1000, n * 1000 + 1)])
         asyncio.run(asyncio.run(spares.save(MemoryTable(store))).append(MemoryLog(store), 0))
-        body = zlib.compress(store.partitions[0][-1].body)
-        messages.append(Message(n, at_s * 10**9, spares_subject(0), b"", body))
-        asyncio.run(add_usage(MemoryTable(store), 0, [(n, replace(verdict(n), arrived_ms=1000 * at_s))], n))
+        for last, _, _, body in store.partitions[0][len(messages) :]:
+            messages.append(Message(last, at_s * 10**9, spares_subject(0), b"", zlib.compress(body)))
+        counted = [(last, replace(verdict(n), arrived_ms=1000 * at_s))]
+        asyncio.run(add_usage(MemoryTable(store), 0, counted, last))
         for key, entry in store.table.items() - earlier.items():
             keys[key] = Message(n, at_s * 10**9, key, b"", entry.value)
     before = asyncio.run(export_usage(MemoryTable(store), Query()))
