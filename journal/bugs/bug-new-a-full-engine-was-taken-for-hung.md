@@ -36,4 +36,4 @@ Such an engine answers every call as a hung one does. `test_a_full_engine_that_c
 
 **With `--disable-log-stats`, an engine that is full of unstreamed passthroughs is taken for hung.** It gets no work until one ends, and those replies may start afresh elsewhere, so leave its stats on. Conversely, an engine that only crawls can keep such a reply until its deadline. *Why:* Its stats are the only sign that such replies advance.
 
-**An engine that crawls, and still answers probes.** It kept an unstreamed passthrough until its deadline, beside an idle engine, since the pod went on saying that the reply advanced. The pod now reads the step time from the engine's counts of tokens and of running requests. That feeds its slowdown, which alone moved nothing, since a scheduler moves only replies that can be resumed. So while a step takes over a second, and over three times the profile's, the pod also stops saying that such a reply advances, and its scheduler races it as it would a stream. `test_an_unstreamed_reply_leaves_an_engine_that_crawls_for_an_idle_one` shows that. It replaces an expected failure which asked that the engine be taken for hung. If all three engines crawl, the reply still ends, after five attempts, of which two run at a time.
+**An engine that crawls, and still answers probes.** It kept an unstreamed passthrough until its deadline, beside an idle engine, since the pod went on saying that the reply advanced. The pod now reads the step time from the engine's counts of tokens and of running requests. At first that fed its slowdown, which moved nothing, and would have made a pod look slow for two seconds after each long prefill. So while a step takes over a second, and over three times the profile's, the pod stops saying that such a reply advances, and its scheduler races it as it would a stream. `test_an_unstreamed_reply_leaves_an_engine_that_crawls_for_an_idle_one` shows that. It replaces an expected failure which asked that the engine be taken for hung. If all three engines crawl, the reply still ends, after five attempts, of which two run at a time.

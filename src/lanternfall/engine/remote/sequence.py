@@ -354,8 +354,7 @@ class StepCounter:
 
     The agent judges an engine's speed by this count. A stream also stands still while its KV cache is fetched, and
     from its last token until the agent polls. Neither says that the engine is slow, so whenever no stream is
-    between its first token and its last, the count rises as the cost model says, unless the engine's own count of
-    tokens shows that it is slower over unstreamed replies.
+    between its first token and its last, the count rises as the cost model says.
     """
 
     def __init__(self, now_s: float, step_s: float) -> None:
@@ -371,7 +370,7 @@ class StepCounter:
 
     def steps(self, now_s: float) -> float:
         if not self._streams:
-            self._steps += (now_s - self._at_s) / max(self.step_s, self._scraped_step_s)
+            self._steps += (now_s - self._at_s) / self.step_s
             self._risen_s = now_s
         self._at_s = now_s
         return self._steps
@@ -400,7 +399,7 @@ class StepCounter:
                 self.quickest_step_s = step_s
 
     def note_stats(self, stats: Stats, now_s: float, *, has_unstreamed: bool) -> None:
-        self.steps(now_s)
+        """An unstreamed reply shows no step, so only the engine's own counts give its pace."""
         (then_s, then), self._scraped = self._scraped, (now_s, stats if has_unstreamed else Stats())
         running, self._scraped_step_s = min(then.running or 0, stats.running or 0), 0.0
         if has_unstreamed and then.made_tokens is not None and stats.made_tokens is not None:

@@ -627,7 +627,8 @@ class VllmClient(EngineClient):
                 options |= plugin.fields_for(
                     generation, grammar_first=reasoning.needs_plugin, has_door=has_door
                 )
-            is_prefilling, measures = True, not (warmed or replayed_tokens or index)
+            # After a hand-off, the hit that counts is that of the engine which prefilled.
+            is_prefilling, measures = True, not (warmed or replayed_tokens or index or generation.handoff)
             async with (
                 self._counted_hits.around(len(context) // TOKEN_BYTES, measures=measures) as counted_hit,
                 self._ask(generation, options) as (events, check_cache),
