@@ -1054,7 +1054,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A large hour could not be exported, and a smaller one paused streams](bugs/bug-a-large-hour-could-not-be-exported.md)
 - [A late resume got the ending of a request that was final as cancelled](bugs/bug-a-late-resume-completed-a-cancelled-request.md)
 - [A withdrawal that came after its verdict changed no bill](bugs/bug-a-late-withdrawal-changed-no-bill.md)
-- [A store leader that has just been deposed can deny a write](bugs/bug-a-leader-is-trusted-for-a-second.md) (**open**)
+- [A store leader that has just been deposed can deny a write](bugs/bug-a-leader-is-trusted-for-a-second.md)
 - [A plan that was left hid a resume's cache hit](bugs/bug-a-left-plan-hid-a-resumes-cache-hit.md)
 - [Settling stopped for a minute when a region's only controller died](bugs/bug-a-lone-controllers-death-stopped-settling.md)
 - [A sound store node that was far behind was called damaged](bugs/bug-a-long-absent-node-is-called-damaged.md)
