@@ -6,7 +6,7 @@ and the next began. Its retries belong to the same call, and have the same deadl
 
 import math
 from collections.abc import Callable, Generator, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
 from time import monotonic
@@ -127,21 +127,19 @@ class SdkCall(Call):
             return httpx2.Response(502, text=f"it has {has}")
         return _json_answer(504, error_body(DEADLINE_ERROR))
 
-    @contextmanager
-    def forbidding_a_late_retry(self) -> Iterator[None]:
-        """The SDK sleeps before it retries, perhaps through the deadline. An error of its own it never retries."""
-        try:
-            yield
-        except httpx2.TransportError as error:
-            self.tries.event_id = self.sieve.event_id
-            if self.left_s > self.tries.backoff_s or b"x-stainless-retry-count" not in self.ask.headers:
-                raise
-            import openai  # It is slow to import, but has made this request.
+    def after_failure(self, error: httpx2.TransportError) -> httpx2.Response:
+        """The SDK sleeps before it retries, perhaps through the deadline. So it gets what it never retries."""
+        self.tries.event_id = self.sieve.event_id
+        if self.left_s > self.tries.backoff_s or b"x-stainless-retry-count" not in self.ask.headers:
+            raise error
+        if b"anthropic-version" in self.ask.headers:  # That SDK retries its own timeouts too.
+            return _json_answer(504, error_body(DEADLINE_ERROR))
+        import openai  # It is slow to import, but has made this request.
 
-            is_timeout = isinstance(error, httpx2.TimeoutException)
-            raise (openai.APITimeoutError if is_timeout else openai.APIConnectionError)(
-                request=self._request
-            ) from error
+        is_timeout = isinstance(error, httpx2.TimeoutException)
+        raise (openai.APITimeoutError if is_timeout else openai.APIConnectionError)(
+            request=self._request
+        ) from error
 
     def next_request(self, endpoint: Endpoint) -> httpx2.Request:
         first, url, (own, content) = self._request, httpx2.URL(endpoint.url), self.next_try(endpoint)

@@ -5,6 +5,7 @@ dies at the wrong moment gets others through: under uvloop, an `AttributeError` 
 """
 
 import asyncio
+import atexit
 import math
 import random
 import socket
@@ -17,7 +18,7 @@ from dataclasses import dataclass, replace
 from functools import partial
 from time import monotonic, sleep
 from typing import TYPE_CHECKING, Any
-from weakref import WeakValueDictionary
+from weakref import WeakSet, WeakValueDictionary
 
 import httpx2
 
@@ -66,7 +67,13 @@ class _Transport(Driver[Any]):
         self._calls[id(call.tries)] = call
         if (given_up := self._calls.get(id(earlier))) and given_up.has_failed:  # The SDK did not retry it.
             await self.say_farewell(given_up)
-        with call.forbidding_a_late_retry(), self.noting_failure(call):
+        try:
+            return await self._answer_whole_or_stream(call)
+        except httpx2.TransportError as error:
+            return call.after_failure(error)
+
+    async def _answer_whole_or_stream(self, call: SdkCall) -> httpx2.Response:
+        with self.noting_failure(call):
             response = await self.answer(call)
             if not call.begun:
                 return response
@@ -96,7 +103,7 @@ class _Transport(Driver[Any]):
         return [self._start(self.say_farewell(call)) for call in calls]
 
     @abstractmethod
-    def _call_later(self, seconds: float, callback: Callable[[], object]) -> None: ...
+    def _call_later(self, seconds: float, callback: Callable[[], Any]) -> None: ...
 
     async def answer(self, call: SdkCall) -> httpx2.Response:
         return await self.reach(call, partial(self._try, call)) or call.no_answer()
@@ -162,7 +169,15 @@ class ResumingTransport(_Transport, BlockingDriver, httpx2.BaseTransport):
         futures.wait(self._say_all_farewells(), _FAREWELLS_S)
         self._inner.close()
 
-    def _call_later(self, seconds: float, callback: Callable[[], object]) -> None:
+    def say_owed_farewells(self) -> None:
+        """For a program that is exiting, when no thread can start."""
+        until_s = monotonic() + _FAREWELLS_S
+        for call in list(self._calls.values()):
+            if call.has_failed and monotonic() < until_s:
+                run_blocking(self.say_farewell(call))
+
+    def _call_later(self, seconds: float, callback: Callable[[], Any]) -> None:
+        _owing.add(self)
         timer = threading.Timer(seconds, callback)
         timer.daemon = True
         timer.start()
@@ -206,6 +221,15 @@ class ResumingTransport(_Transport, BlockingDriver, httpx2.BaseTransport):
             response.close()
 
 
+_owing = WeakSet[ResumingTransport]()
+
+
+@atexit.register
+def _say_owed_farewells() -> None:
+    for transport in list(_owing):
+        transport.say_owed_farewells()
+
+
 class AsyncResumingTransport(_Transport, AsyncioDriver, httpx2.AsyncBaseTransport):
     """For `AsyncOpenAI(http_client=httpx2.AsyncClient(transport=...))`. For TLS settings, give `AsyncPools`."""
 
@@ -219,6 +243,7 @@ class AsyncResumingTransport(_Transport, AsyncioDriver, httpx2.AsyncBaseTranspor
         self._inner, self._names = inner or AsyncPools(), SlowNames()
         self._ticking_until_s = 0.0
         self._farewells: set[asyncio.Task[None]] = set()
+        self._waiting: set[asyncio.Task[None]] = set()
 
     async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
         await request.aread()
@@ -228,8 +253,8 @@ class AsyncResumingTransport(_Transport, AsyncioDriver, httpx2.AsyncBaseTranspor
         self.client.is_closed = True
         await asyncio.gather(*self._say_all_farewells(), *self._farewells)
         self._ticking_until_s = 0.0
-        for probe in self._probes.values():
-            probe.cancel()
+        for task in (*self._probes.values(), *self._waiting):
+            task.cancel()
         self._names.close()
         await self._inner.aclose()
 
@@ -247,19 +272,31 @@ class AsyncResumingTransport(_Transport, AsyncioDriver, httpx2.AsyncBaseTranspor
         return response
 
     async def _send_to_the_end(self, requests: list[tuple[Endpoint, httpx2.Request]]) -> None:
-        """A caller that is being cancelled does not wait."""
+        """A caller that is being cancelled does not wait. The task outlasts the cancellation that ends a loop."""
 
         async def fetch() -> None:
-            with suppress(Exception):
-                await asyncio.wait_for(_Transport._send_to_the_end(self, requests), _FAREWELLS_S)
+            until_s = asyncio.get_running_loop().time() + _FAREWELLS_S
+            for _ in range(2):
+                with suppress(asyncio.CancelledError, TimeoutError):
+                    async with asyncio.timeout_at(until_s):
+                        await _Transport._send_to_the_end(self, requests)
+                    return
 
         self._farewells.add(task := asyncio.create_task(fetch(), context=unwatched()))
         task.add_done_callback(self._farewells.discard)
         if not ((caller := asyncio.current_task()) and caller.cancelling()):
             await asyncio.shield(task)
 
-    def _call_later(self, seconds: float, callback: Callable[[], object]) -> None:
-        asyncio.get_running_loop().call_later(seconds, callback)
+    def _call_later(self, seconds: float, callback: Callable[[], Any]) -> None:
+        """Or as soon as its client is closed or its loop ends."""
+
+        async def wait() -> None:
+            with suppress(asyncio.CancelledError):
+                await asyncio.sleep(seconds)
+            await callback()
+
+        self._waiting.add(task := asyncio.create_task(wait(), context=unwatched()))
+        task.add_done_callback(self._waiting.discard)
 
     async def _exchange(self, request: httpx2.Request) -> httpx2.Response:
         """An event loop that wakes late runs its timeouts before it has read what came meanwhile."""

@@ -81,6 +81,8 @@ class Front:
             await asyncio.sleep(PAUSE_TICK_S)
         self.acceptor.close()
         self._sweeping.cancel()
+        for relay in list(self._relays):  # Now, so that each scheduler is told before the front exits.
+            relay.on_disconnect()
         for connection in list(listener.connections):
             connection.transport.abort()
         await self._schedulers.aclose()

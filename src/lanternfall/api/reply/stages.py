@@ -20,6 +20,7 @@ from lanternfall.protocol.request import Request
 
 # An ending must arrive by the deadline: across the world, and if there is time, from a busy scheduler too.
 TRAVEL_S, LATE_MARGIN_S = 0.3, 0.6
+_AMPLE_S = 0.5  # For the record. With less, the wait may run into the time that is kept for a resume.
 _LATE_TRAVEL_SHARE = 0.75  # Of the time that is left, if that is less. The rest is for the record.
 
 
@@ -55,4 +56,6 @@ TRANSITIONS = {
 def last_moment_s(request: Request) -> float:
     """Returns when a wait for the record that begins now must end, for the client to hear by its deadline."""
     margin_s = min(max(request.deadline_s - request.give_up_s, TRAVEL_S), LATE_MARGIN_S)
-    return request.deadline_s - min(margin_s, (request.deadline_s - time.monotonic()) * _LATE_TRAVEL_SHARE)
+    if request.give_up_s > (now_s := time.monotonic()) + _AMPLE_S:
+        return min(request.give_up_s, request.deadline_s - margin_s)
+    return request.deadline_s - min(margin_s, (request.deadline_s - now_s) * _LATE_TRAVEL_SHARE)

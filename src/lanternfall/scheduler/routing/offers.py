@@ -26,6 +26,7 @@ from lanternfall.scheduler.admission.shares import SHORT_PROMPT_TOKENS
 from lanternfall.scheduler.pool import Shared
 from lanternfall.scheduler.routing.constraints import Context, routing_for
 from lanternfall.scheduler.routing.plan import NEAR_DEADLINE_S, Plan, RoutingRequest
+from lanternfall.scheduler.routing.scoring import is_loose
 from lanternfall.scheduler.state.pods import ClusterState, PodState
 from lanternfall.scheduler.streams.lifecycle import ANSWER_S
 from lanternfall.scheduler.streams.stream import PendingOffer, Stream
@@ -195,6 +196,8 @@ class Offers:
         pending.continues = reply.continues
         # A move is due just after its prefill, so to allow for slow steps would leave it no time for that.
         first_steps_s = 0.0 if stream.is_moving else 2 * objectives.step_target_s
+        if is_loose(objectives, stream.pool.profile):
+            first_steps_s = min(first_steps_s, max(pending.due_s - now_s, 0.0) / 2)
         offer = Offer(
             pending.attempt,
             self._io.me.name,

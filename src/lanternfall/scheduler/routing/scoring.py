@@ -9,6 +9,8 @@ from operator import itemgetter
 
 from msgspec import Struct
 
+from lanternfall.config.cost_model import Profile
+from lanternfall.config.objectives import Objectives
 from lanternfall.protocol.control import STATUS_INTERVAL_S
 from lanternfall.protocol.links import MAX_BACKLOG_S, URGENT_S
 from lanternfall.protocol.placement import Transport
@@ -325,7 +327,10 @@ class Pricing:
         objectives = decode.objectives
         after_s = handoff.seconds + objectives.first_step_s + decode.region.rtt_s
         if prefill.soonest_s + after_s > routing.budget_s:
-            return None
+            # Only a full pod's steps take as long as a loose objective allows.
+            is_roomy = is_loose(objectives, profile) and decode.decode_fill < 0.5
+            if not is_roomy or prefill.soonest_s + after_s - objectives.first_step_s > routing.budget_s / 2:
+                return None
         share_of_lane = profile.decode_load_s(1, routing.context_tokens) / objectives.decode_room_s(
             profile, decode.load.slowdown
         )
@@ -422,3 +427,8 @@ def _best_effort_wait_s(pod: PodState) -> float:
     """A server that is sent its next prefill only once it reports being nearly free stands idle in between."""
     has_idle_servers = pod.is_server and pod.region.prefill_idle > _MANY_IDLE
     return _BEST_EFFORT_WAIT_S + STATUS_INTERVAL_S * has_idle_servers
+
+
+def is_loose(objectives: Objectives, profile: Profile) -> bool:
+    """Whether the allowance for a stream's first steps is so far above their time that it must be capped."""
+    return objectives.step_target_s > 0.5 and objectives.step_target_s > 4 * profile.step_s(0, 0)
