@@ -1138,6 +1138,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A continued reply repeated its thinking budget's closing words](bugs/bug-continued-reply-repeats-its-closing-words.md)
 - [`counted_through` ran ahead of the rows](bugs/bug-counted-through-ran-ahead-of-the-rows.md)
 - [With vLLM's default flags, no cache hit was credited](bugs/bug-default-flags-credit-no-cache-hit.md)
+- [Deferred work with a long default deadline never competed](bugs/bug-deferred-work-never-competed.md)
 - [Deferred work waited beside an idle pod of another kind](bugs/bug-deferred-work-waited-beside-another-kind.md)
 - [`drain` and `roll` refused for a bound tenant that could not call the pod's model](bugs/bug-drain-refused-for-a-model-that-the-tenant-lacks.md)
 - [`drain` and `roll` took the last node of a geography](bugs/bug-drain-took-a-geographys-last-node.md)
@@ -1201,6 +1202,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A stray file beside the weights got every engine refused](bugs/bug-stray-file-refuses-an-engine.md)
 - [The dashboard and `status` said false things](bugs/bug-the-dashboard-said-false-things.md)
 - [The front forgot the text of a long reply](bugs/bug-the-front-forgot-the-text-of-long-replies.md)
+- [The front took `"stream": 1.0` for false](bugs/bug-the-front-misread-a-float-as-unstreamed.md)
 - [The longest try of a call was waived](bugs/bug-the-longest-try-of-a-call-was-waived.md)
 - [The pacer ended routes that it had itself stopped reading](bugs/bug-the-pacer-ends-a-route-that-it-does-not-read.md)
 - [The SDK slept through the deadline after a `429`](bugs/bug-the-sdk-slept-through-the-deadline.md)

@@ -84,3 +84,10 @@ def test_a_resume_with_no_deadline_can_wait_for_its_turn():
     allowed_s = Ask.for_reply({b"x-deadline-ms": b"%d" % sys.maxsize}, b"", {}).allowed_s
     assert allowed_s > 30 * 366 * 86400 and take_turn_blocking(turns, allowed_s, allowed_s)
     timer.join()
+
+
+@pytest.mark.parametrize(
+    ("stream", "is_streamed"), [(1.0, True), (1, True), ("true", True), (0.0, False), (None, False)]
+)
+def test_our_client_reads_stream_as_a_scheduler_does(stream, is_streamed):
+    assert Ask.for_reply({}, b"", {"stream": stream}).is_streamed is is_streamed

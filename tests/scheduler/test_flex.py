@@ -122,6 +122,23 @@ def test_on_a_fleet_that_is_never_idle_it_stops_giving_way_in_time_for_its_deadl
     assert all(client.outcome == "length" and client.ended_s - client.sent_s > 450 for client in waiting)
 
 
+def test_with_a_long_default_deadline_it_competes_before_it_would_end_for_want_of_a_token(monkeypatch):
+    defers = flex.FlexQueue.defers
+
+    def with_default_deadline(queue, stream):
+        stream.request.may_defer = stream.request.has_default_deadline = True
+        return defers(queue, stream)
+
+    monkeypatch.setattr(flex.FlexQueue, "defers", with_default_deadline)
+    rig = Rig(decode=1, lanes=1, engine="server", prefill_b_ms=1.0)
+    for second in range(0, 590, 2):
+        rig.ask(1950, 1)
+        rig.run_for(2)
+        if second == 10:
+            waiting = [rig.ask(20, 1, flex=True, deadline_s=2000) for _ in range(10)]
+    assert all(client.outcome == "length" and client.ended_s - client.sent_s > 300 for client in waiting)
+
+
 def test_a_full_queue_admits_at_once_and_those_who_hang_up_leave_it(monkeypatch):
     monkeypatch.setattr(flex, "_MAX_WAITING", 2)
     rig = busy_rig()

@@ -45,7 +45,7 @@ class Ask(NamedTuple):
         if _LONGEST_S < allowed_s < math.inf:
             allowed_s = _LONGEST_S
         try:
-            is_streamed = msgspec.convert(stream, bool, strict=False)
+            is_streamed = stream == 1 or msgspec.convert(stream, bool, strict=False)  # Also 1.0.
         except msgspec.ValidationError:
             is_streamed = False
         prompts = (

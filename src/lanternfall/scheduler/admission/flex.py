@@ -20,7 +20,7 @@ from math import ceil
 
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.placement import Placement
-from lanternfall.protocol.request import Request
+from lanternfall.protocol.request import DEFAULT_DEADLINE_S, Request
 from lanternfall.protocol.sizing import FlexLoad
 from lanternfall.protocol.tokens import TOKEN_BYTES
 from lanternfall.scheduler.admission.fair_share import FairShareLimiter, QuotaStatus
@@ -82,7 +82,9 @@ class FlexQueue:
         request = stream.request
         if not (request.is_deferrable and self._has_room(request)):
             return False
-        deferral_s = request.allowed_s * self._io.rng.uniform(*_DEFERRAL_SHARES)
+        # With a default deadline, however long, it ends after that time without a token.
+        patient_s = DEFAULT_DEADLINE_S if request.has_default_deadline else request.allowed_s
+        deferral_s = min(patient_s, request.allowed_s) * self._io.rng.uniform(*_DEFERRAL_SHARES)
         self.waiting[stream], stream.is_deferred = _Deferral(request.arrived_s + deferral_s), True
         backlog = self._backlogs.setdefault(request.tenant, _Backlog())
         backlog.streams[stream] = None
