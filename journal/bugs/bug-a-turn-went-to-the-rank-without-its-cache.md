@@ -15,6 +15,6 @@
 
 **Fix.** The quick page counts only if it has the process's start time or a metric of the engine's. A real engine's prefill is timed only if four fifths of its modelled time is work.
 
-**Test.** `test_an_engine_with_several_api_servers_is_not_examined_again_at_each_answer` in `tests/engine/vllm/test_whole_identity.py`, `test_turns_that_are_cached_do_not_make_a_pod_look_slow` in `tests/engine/vllm/test_deployments.py`, and the two real tests, which are unchanged.
+**Test.** `test_an_engine_with_several_api_servers_is_examined_only_when_it_is_replaced`, now that the stand-in answers as vLLM does, and `test_turns_that_are_cached_do_not_make_a_pod_look_slow`, both in `tests/engine/vllm/test_deployments.py`. The two real tests are unchanged.
 
 **Cost.** An engine that gets only short prompts shows its slowdown only in its decode steps, or by a prefill that stalls.

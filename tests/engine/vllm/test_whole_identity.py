@@ -56,16 +56,6 @@ async def test_so_does_only_one_of_two_whose_frontends_differ(rig):
     assert ["its frontend is" in each for each in await refusals_in(rig)] == [True]
 
 
-def test_an_engine_with_several_api_servers_is_not_examined_again_at_each_answer():
-    async def story(world):
-        await ask(world, [1, 2], 5)
-        before = world.engines[0].scorings
-        await ask(world, [1, 3], 5)
-        return world.engines[0].scorings - before
-
-    assert world_of(engine_url(0), started_s=0, times_calls=True).run(story) == 0
-
-
 async def test_a_restart_is_noticed_though_the_engines_metrics_outlast_it(rig):
     del rig.engines[1]
     rig.set_all(started_s=0, times_calls=True)
