@@ -23,6 +23,7 @@ Most arguments have one form. Two runs look the same to some node, so it acts th
 | A stream outlasts a drain | A stream may last longer than any time that an operator allows | [its entry](bugs/bug-a45-a-stream-outlasts-a-drain.md) |
 | A cut-off scheduler takes a revoked key | The key was revoked, or was not. It must serve in the second run | [its entry](bugs/bug-commands-overlook-a-silent-scheduler.md) |
 | Each side of a partition allows a whole limit | The tenant sends to the other side too, or only to this one. In the second run it is within its limit | [its entry](bugs/bug-a44-a-burst-takes-several-buckets.md) |
+| Two open resumes both complete | The client resumed on both sides of a partition, or only on this one | [its entry](bugs/bug-two-open-resumes-both-completed.md) |
 | A restart beside a dead store node stops writes | The restarted node has its own disk, or an older copy of it that lacks a confirmed write. The page used to blame the lack of a majority, though two of three nodes run | [its entry](bugs/bug-h2-dead-node-and-a-restart.md) |
 
 ## Arguments that were missing
@@ -62,6 +63,7 @@ Each of these is now among [the known issues](../docs/known-issues.md), with a t
 | A template that prints the time | The resume could carry the rendered time, or the engine could be given one |
 | An engine that crawls keeps an unstreamed reply | The reply could be raced on an idle engine |
 | A burst while both of a limit's arbiters are silent | Schedulers that reach each other could choose a third |
+| Tries of one call get different replies for one bill | Its argument holds in a partition and after a loss. While the first reply is kept, it could be sent again |
 | A fast clock bills under a later hour | A fact cannot be later than its arrival in the store, so its date could be capped there |
 
 The entries on a lone recorder and on a half-removed trio had no argument either. Both are a deployment's duties, and have moved to that part.
