@@ -58,3 +58,18 @@ Many pages in an entry halve the store's work, but compress worse, which we had 
 We had suspected the recorders' allowances of the log's room. They waited for none. The store's appends are what is slow.
 The players take 18 cores, so 150 to 190 threads were ready to run, and each store server got half a core. All five share one disk, where a sync took 2.5 ms.
 This machine therefore cannot tell whether a store with machines of its own keeps up. Players at a lower priority have not been tried.
+
+## Counting verdicts ahead of the backlog
+
+A settler counts a verdict when it reads it back, and a slow settler's verdicts lie behind its whole backlog. We built a prototype that also reads the verdicts alone, to the end of the log, after each save, and adds those that are their requests' first. It ran in the rig of `tests/records/test_backlog.py`, on 140 s of a load that the settler cannot keep up with. The extra read cost no time there.
+
+| | Seconds until the final answers were counted | Until all was counted | Entries by which totals led the checkpoint |
+|---|--:|--:|--:|
+| As it is | 180 | 280 | 0 |
+| Counting ahead | 10 | 190 | 29,957 |
+
+Both were exact. We did not keep it, for three reasons:
+
+- After a restore, a settler of this release or of 0.4.0 looks only 100,000 entries past its checkpoint for lost ones that the totals may have counted. A longer lead could bill twice, and at full size that is under two minutes of the log.
+- It must stop at a page that has left memory. With room for 5,000 ids, it led by only 3,268 entries.
+- It reads and decodes each verdict at least once more, just when the settler is short of its link or its CPU.

@@ -27,6 +27,8 @@ before then that has no verdict is waived and in doubt.
 
 **A third attempt.** A model's script lost one file of each partition while eight long replies were open, and all eight went free. A checkpoint now names the requests that it awaits (`records/awaited.py`), and those are billed. It names at most 32,768, oldest pages first, which bounds the cost that had ruled this out at 256 KiB and as many hashes for each checkpoint. Comparing each total with its surviving verdicts would cost nothing until a restore, but clears only tenants that lost no verdict in that hour.
 
+**What naming the counted requests would cost.** A ring of keys could hold eight bytes for each request that a save counts. At 6,250 requests/s in a partition we measured 20 ms of hashing and 250 KB for each save, and a ring of 40 minutes would add 500 MB to the table and to every backup. It would serve only a restore that lacks the log's last minutes, whose time is in a hole anyway. A request that it showed to be counted would also need a billed verdict that no total counts, which release 0.4.0 would bill again. We did not build it.
+
 **What is given up.** This is left for requests that no surviving checkpoint names. A total is a sum, and only the lost verdicts said which requests it has. Two histories, in which
 different requests of one size had been counted, leave the same sources. So some request must either go free or be billed
 twice, and we choose the first.

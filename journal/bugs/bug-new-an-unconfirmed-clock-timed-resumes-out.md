@@ -16,6 +16,8 @@
 marks bound the time only from below: after an outage they can advance while far behind it. To set a clock back by them would
 misdate the requests of a scheduler whose clock is right.
 
+The store's date of a fact bounds it from above, so a settler could cap the hour there. We did not build that either. The id, the reply's `created` and the final answer all have the scheduler's date, so a row would no longer be the sum of its hour's answers. And two clocks that differ do not say which is wrong: after an outage of eight hours, a store whose leader is eight hours slow gives the same log. The cap would then move sound requests to hours that customers have closed, whereas a later hour is always still open.
+
 ## The exact conditions of the limit
 
 **A lone scheduler whose clock is fast ends resumes early, and bills requests under a later hour.** It happens if it has restarted and no peer has confirmed its clock. A resume ends early if the error is less than the time left plus 5 s. A request whose verdict waits for marks, such as one with a call key, is final only once the fleet's time has reached its date: after 8.3 hours in seed 712002044, where the campaign waits 7.25. Keep clocks in sync. *Why:* It has no other clock to compare with.

@@ -346,16 +346,19 @@ async def test_a_call_has_one_bill_after_a_rollback_and_another_upgrade(
     assert await corrected_bills(rig) == {NEXT.id: 10}
 
 
-async def test_only_the_latest_bills_can_be_moved(rig, monkeypatch):
+FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its carrier has left the ring.")
+
+
+@pytest.mark.parametrize("repeated", [2, pytest.param(1, marks=FORGOTTEN)])
+async def test_a_bill_is_moved_though_many_others_have_followed_it(rig, monkeypatch, repeated):
     monkeypatch.setattr(carriers, "IN_A_CHUNK", 2)
     monkeypatch.setattr("lanternfall.records.saving.MAX_CHUNKS", 2)
     for call in range(7):
         await rig.ship(unfinished("cancelled", "client_disconnected", 1, request(call), call=b"%d" % call))
         await billed(rig)
-    await rig.ship(*(ended(request(call, 4), call=b"%d" % call) for call in (1, 2)))
+    await rig.ship(ended(request(repeated, 4), call=b"%d" % repeated))
     await billed(rig)
-    bills = await corrected_bills(rig)
-    assert [request(call).id in bills for call in (1, 2)] == [True, False]
+    assert request(repeated).id not in await corrected_bills(rig)
 
 
 @pytest.mark.parametrize("restarts", [False, True], ids=["one settler", "a new settler each time"])

@@ -85,6 +85,12 @@ async def test_one_that_the_checkpoint_awaited_and_later_totals_counted_is_not_b
     assert [row.requests for row in await rig.usage()] == [1]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A total does not name its requests.")
+async def test_an_open_request_that_no_checkpoint_names_is_billed_too(monkeypatch):
+    monkeypatch.setattr(awaited, "MAX_BYTES", 0)
+    await test_a_request_that_was_still_open_at_such_a_gap_is_billed()
+
+
 async def test_a_checkpoint_names_only_so_many_requests(monkeypatch):
     monkeypatch.setattr(awaited, "MAX_BYTES", TRACE_BYTES)
     rig = Rig()

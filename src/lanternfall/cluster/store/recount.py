@@ -143,10 +143,10 @@ class Recount:
     def _uncounted(self, first: int, last: int) -> Iterator[tuple[Message, Verdict]]:
         """Yields the verdicts in those entries that are later than their totals. Some may be repeats."""
         subject = spares_subject(self._partition)
-        for messages in _oldest_first(self._parts, first, last):
+        for messages in oldest_first(self._parts, first, last):
             copies = (each for each in messages if each.subject == subject and is_intact(each))
             self._spares += (spares_in(zlib.decompress(each.body)) for each in copies)
-            for message, verdict in _verdicts_of(messages):
+            for message, verdict in verdicts_of(messages):
                 if not verdict.is_refused and message.seq > self._through_of(verdict):
                     yield message, verdict
 
@@ -169,7 +169,7 @@ class Recount:
             if message.seq < ends[message.subject]:
                 settled[message.subject] = array("q", known)
 
-        for messages in _oldest_first(self._parts, *numbers):
+        for messages in oldest_first(self._parts, *numbers):
             verdicts: list[tuple[int, Verdict]] = []
             for message in messages:
                 note_unread(message.seq, message.at_ns // 10**6 + CLOCK_SLACK_MS)
@@ -187,19 +187,13 @@ class Recount:
         return key_of(verdict, self._partition) in self._short and first > self._through_of(verdict)
 
 
-def verdicts_in(readable: list[Part], first: int, last: int) -> Iterator[tuple[Message, Verdict]]:
-    """Yields those of these entries, oldest first."""
-    for messages in _oldest_first(readable, first, last):
-        yield from _verdicts_of(messages)
-
-
-def _verdicts_of(messages: list[Message]) -> Iterator[tuple[Message, Verdict]]:
+def verdicts_of(messages: list[Message]) -> Iterator[tuple[Message, Verdict]]:
     for message in filter(_has_verdicts, messages):
         for verdict in decode_verdicts(zlib.decompress(message.body)):
             yield message, verdict
 
 
-def _oldest_first(readable: list[Part], first: int, last: int) -> Iterator[list[Message]]:
+def oldest_first(readable: list[Part], first: int, last: int) -> Iterator[list[Message]]:
     """Files overlap, and one may have what another has garbled. So a message waits for all that begin before it.
 
     A file that fails is taken out of `readable`. Otherwise the count might read what the search had missed, and

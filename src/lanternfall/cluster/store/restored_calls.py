@@ -1,19 +1,23 @@
 """Makes up the chunks of claimed calls that a restored checkpoint names, and that no source has.
 
 Without one, a settler would forget it and all before it, and bill a further try of any of those calls again. A
-billed verdict names its call, so the latest calls that the surviving chunks lack take the lost ones' places.
+billed verdict or a receipt names its call, so the latest calls that the surviving chunks lack take their places.
 """
 
 import os
+import zlib
 from collections.abc import Callable, Iterator, Mapping
 
 import msgspec
 
-from lanternfall.cluster.store.recount import LogCopy, verdicts_in
+from lanternfall.cluster.store.archive.archiver import is_intact
+from lanternfall.cluster.store.recount import LogCopy, oldest_first, verdicts_of
 from lanternfall.cluster.store.restored_log import MAX_UNUSABLE
 from lanternfall.records.checkpoint import Checkpoint
-from lanternfall.records.facts import decode_facts, pack
-from lanternfall.records.verdicts import Verdict
+from lanternfall.records.facts import pack
+from lanternfall.records.log import Kind
+from lanternfall.records.outcome import is_receipt
+from lanternfall.records.plain import decode_outlines
 from lanternfall.records.waivers import CHUNK_BYTES, MAX_CHUNKS, Calls, Waivers
 from lanternfall.runtime.archive import Message
 
@@ -57,23 +61,25 @@ def _calls_beside(known: list[bytes], log: LogCopy, last: int, size_bytes: int) 
     for keys in known:
         calls.add_all(keys)
     waivers, start = Waivers(calls, Checkpoint()), sum(map(len, known))
-    for verdict in _newest_first(log, last):
-        waivers.count(verdict)  # It notes the calls of those that were billed with no receipt.
-        if verdict.status == "completed" and not (verdict.is_waived or verdict.is_in_doubt):
-            for call in filter(None, (leg.call for leg in decode_facts(verdict.legs))):
-                calls.add(call)
+    for message in _newest_first(log, last):
+        for _, verdict in verdicts_of([message]):
+            waivers.count(verdict)  # It notes the call of each that was billed as completed.
+        if message.subject.split(".")[1] == Kind.FACTS and is_intact(message):
+            for fact in decode_outlines(zlib.decompress(message.body)):
+                if fact.call and is_receipt(fact):
+                    calls.add(fact.call)
         if len(calls.chunks) * CHUNK_BYTES + len(calls.tail) >= start + size_bytes:
             break
     found = b"".join([*calls.chunks, calls.tail])[start : start + size_bytes]
     return found + os.urandom(size_bytes - len(found))
 
 
-def _newest_first(log: LogCopy, last: int) -> Iterator[Verdict]:
-    """It holds the verdicts of a few files at a time, and gives up once many files have been unreadable."""
+def _newest_first(log: LogCopy, last: int) -> Iterator[Message]:
+    """It holds the entries of a few files at a time, and gives up once many files have been unreadable."""
     parts = list(log.parts)
     firsts = sorted({part.first for part in parts if part.first <= last}, reverse=True)
     for first in firsts[_FILES_AT_ONCE - 1 : -1 : _FILES_AT_ONCE] + firsts[-1:]:
-        yield from reversed([verdict for _, verdict in verdicts_in(parts, first, last)])
+        yield from reversed([each for some in oldest_first(parts, first, last) for each in some])
         if len(log.parts) - len(parts) >= MAX_UNUSABLE:
             return
         last = first - 1

@@ -58,7 +58,7 @@ class UsageRestore:
             self._changed |= chunks
             self._warn(
                 f"no source has {len(chunks):,} of the lists of calls that were billed in `{log.stream}`, so "
-                "those are made up from its records; a call whose verdict is lost too may be billed again"
+                "those are made up from its records; a call whose records are lost too may be billed again"
             )
         if checkpoint and chunks_of(f"carriers.{partition}", checkpoint.carrier_chunks, self._usage)[0]:
             self._warn(

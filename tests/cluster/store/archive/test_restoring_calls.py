@@ -2,6 +2,7 @@
 
 import zlib
 from collections import Counter
+from itertools import product
 
 import pytest
 from msgspec.structs import replace
@@ -22,11 +23,11 @@ from tests.records.rig import DEADLINE_MS, NOON_MS, Rig, ended, request
 CALLS, IN_A_CHUNK = 43, 8
 
 
-def restore(rig, lost):
+def restore(rig, lost, kinds):
     messages = [
         Message(each.sequence, 0, f"records-0.{each.kind}.0", b"", zlib.compress(each.body))
         for each in rig.store.partitions[0]
-        if each.kind is Kind.VERDICTS
+        if each.kind in kinds
     ]
     parts = [Part("", each.seq, each.seq, 1, bytes, lambda _, each=each: [each]) for each in messages]
     for number in lost:
@@ -41,8 +42,15 @@ def restore(rig, lost):
         rig.store.table[subject.removeprefix("usage.")] = StoreEntry(key.body, 1)
 
 
-@pytest.mark.parametrize("lost", [[], [0], [2], [4], [1, 3], range(5)], ids=str)
-async def test_a_call_whose_chunk_was_lost_is_not_billed_again(monkeypatch, lost):
+NO_RECORD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing names those calls.")
+LOSSES = [
+    *product([[], [0], [2], [4], [1, 3], range(5)], [[Kind.VERDICTS], [Kind.FACTS], list(Kind)]),
+    pytest.param([0], [Kind.MARKS], marks=NO_RECORD),
+]
+
+
+@pytest.mark.parametrize(("lost", "surviving"), LOSSES, ids=str)
+async def test_a_call_whose_chunk_was_lost_is_not_billed_again(monkeypatch, lost, surviving):
     for module in (waivers, restored_calls):
         monkeypatch.setattr(module, "CHUNK_BYTES", IN_A_CHUNK * waivers.KEY_BYTES)
     monkeypatch.setattr(restored_calls, "_FILES_AT_ONCE", 2)
@@ -59,7 +67,7 @@ async def test_a_call_whose_chunk_was_lost_is_not_billed_again(monkeypatch, lost
 
     for first in range(0, CALLS, 5):
         await complete(range(first, min(first + 5, CALLS)))
-    restore(rig, lost)
+    restore(rig, lost, surviving)
     await complete(range(CALLS + 1))  # A further try of each, and one new call.
     verdicts = rig.verdicts().values()
     assert len(verdicts) == 2 * CALLS + 1
