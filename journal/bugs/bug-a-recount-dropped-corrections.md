@@ -14,4 +14,4 @@
 
 **Test.** `test_lost_corrections_and_lasting_holes_are_put_back_from_the_log` in `tests/cluster/store/archive/test_recounting_usage.py`.
 
-**Cost.** One more append for each save that has a correction or a new lasting hole.
+**Cost.** One more append for each save that has a correction or a new lasting hole. The checkpoint does not wait for it, since a full log gets room only after a checkpoint. So a copy is lost if the log refuses it and its settler then dies.

@@ -8,11 +8,13 @@ from msgspec.structs import replace
 
 from lanternfall.api.usage import usage_body
 from lanternfall.records import corrections, usage
+from lanternfall.records.checkpoint import read_checkpoint
 from lanternfall.records.corrections import NO_BILL, Rebill, save_rebills
 from lanternfall.records.facts import Resumes
 from lanternfall.records.log import Kind
 from lanternfall.records.spares import spares_in
 from lanternfall.records.usage import Query, add_usage, export_usage, read_time_s
+from lanternfall.runtime.store import StoreAway
 from lanternfall_lab.emulation.memory_log import MemoryTable
 from tests.records.rig import DEADLINE_MS, NOON_MS, Rig, ended, request
 from tests.records.test_bills import corrected_bills
@@ -65,12 +67,21 @@ async def test_corrections_count_toward_a_page(monkeypatch):
     assert [(len(page.data), len(page.corrections)) for page in pages] == [(2, 120), (2, 120), (1, 60)]
 
 
-async def test_a_settler_copies_its_corrections_into_the_log():
-    rig = Rig()
+async def test_a_settler_copies_its_corrections_into_the_log_once_that_has_room():
+    async def refuse_copies(kind, page, body):
+        if kind is Kind.TRACES:
+            raise StoreAway
+        return await append(kind, page, body)
+
+    runner = (rig := Rig()).runner()
+    append, rig.log.append = rig.log.append, refuse_copies
     for position in 1, 2:
         await rig.ship(ended(request(position), ending="cancelled", position=position, call=b"call"))
         await rig.mark(DEADLINE_MS)
-        await rig.settle()
+        await rig.settle(runner)
+    assert (await read_checkpoint(rig.table, 0))[0].through == rig.store.end(0)
+    del rig.log.append
+    await rig.settle(runner)
     (copy,) = rig.store.pages[Kind.TRACES, 0]
     assert [each.request_id for each in spares_in(copy.body).rebills] == [request(1).id]
 

@@ -1,7 +1,9 @@
 """Saves a settler's totals and checkpoints, and makes its successor from them."""
 
 import asyncio
+from collections import deque
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 from typing import Any, TypeVar
 
@@ -104,6 +106,7 @@ class Saver:
         self._saved_chunks: dict[str, int] = {}  # By the name of their ring.
         self._saved_holes: list[Gap] | None = None
         self._saved_head = Head()
+        self._spares = deque[Spares]()  # Those that the log has yet to take.
         self._head_key = f"carriers.{partition}.head"
         self._compared_drop = 0
         self._comparing = asyncio.Lock()
@@ -197,7 +200,8 @@ class Saver:
         async def add(begun_ms: int) -> None:
             truths = await self._call(partial(find_truths, self._log, self._bare_table, doubted, late))
             spares = Spares(rebills, [*lasting_holes, *expired.values()], truths)
-            await self._call(partial((await spares.save(self._table)).append, self._log, self._partition))
+            self._spares.append(await spares.save(self._table))
+            await self._append_spares()
             settler.retention.note_saved(expired)
             del settler.waivers.rebills[: len(rebills)]
             del settler.late_ends[: len(late)]
@@ -225,6 +229,13 @@ class Saver:
                 save_settled(self._table, self._partition, settled),
                 self._call(partial(self._log.release, self._partition, needed_from)),
             )
+
+    async def _append_spares(self) -> None:
+        """A log that is full gets room only after a checkpoint, which therefore does not wait for these."""
+        with suppress(StoreAway):
+            while self._spares:
+                await self._spares[0].append(self._log, self._partition)
+                self._spares.popleft()
 
     async def account_for_drop(self, settler: Settler, dropped_through: int) -> None:
         """If the settler still needs what was dropped, another may have released it. The checkpoint says so."""
