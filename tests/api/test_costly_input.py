@@ -81,7 +81,9 @@ async def test_long_work_is_charged_in_full(site, monkeypatch):
 async def test_a_pause_during_one_scrape_does_not_get_the_next_refused(site, monkeypatch):
     metrics = site.api_server._metrics
     with monkeypatch.context() as collecting_garbage:
-        collecting_garbage.setattr(metrics, "render", lambda render=metrics.render: burn(0.5) or render())
+        collecting_garbage.setattr(
+            metrics, "render", lambda shown, render=metrics.render: burn(0.5) or render(shown)
+        )
         assert (await site.http.get(f"{site.url}/metrics")).status_code == 200
     assert site.api_server.quotas.probes.cpu._credit_s < 0  # A flood of them must still wait.
     assert (await site.http.get(f"{site.url}/metrics")).status_code == 200

@@ -78,7 +78,7 @@ async def test_a_roll_is_refused_unless_the_one_before_it_has_stopped(stores, mo
 
 @pytest.mark.parametrize(
     ("answer", "is_well"),
-    [(False, True), (True, False), (Unreachable(True), False), (Unreachable(False), True)],
+    [(False, True), (True, False), (Unreachable(True), False), (Unreachable(False), False)],
 )
 async def test_a_store_node_that_takes_writes_must_also_have_caught_up(answer, is_well, monkeypatch):
     monkeypatch.setattr(roll, "ask_status", AsyncMock())

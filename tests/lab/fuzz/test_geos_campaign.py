@@ -4,7 +4,7 @@ import pytest
 from msgspec import structs
 
 from lanternfall.api.prompt.workers import EngineRendering
-from lanternfall.api.resume import kept
+from lanternfall.api.resume.kept import CompletedReplies
 from lanternfall.protocol.versions import all_kinds
 from lanternfall_lab.fuzz.api.run import SEEDS_OF_IMAGES, run_api_seed
 from lanternfall_lab.fuzz.geos import FIRST_GEOS_SEED
@@ -30,7 +30,8 @@ def test_a_planted_leak_is_caught(policy):
 
 
 def test_a_reply_that_is_kept_abroad_is_caught(monkeypatch):
-    monkeypatch.setattr(kept, "_may_keep", lambda peer, residency: True)
+    choose = CompletedReplies._choose_keeper
+    monkeypatch.setattr(CompletedReplies, "_choose_keeper", lambda self, _: choose(self, None))
     assert has_escape(map(run_api_seed, SEEDS))
 
 
