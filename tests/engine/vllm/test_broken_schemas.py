@@ -52,6 +52,16 @@ def called(name, text):
     return said(None, delta={"tool_calls": [{"index": 0, "function": {"name": name, "arguments": text}}]})
 
 
+def tree(keyword):
+    """A recursive union, whose tag comes after its children."""
+    kinds = [{"properties": {"child": {"$ref": "#"}, "kind": {"const": kind}}} for kind in range(10)]
+    return formatted({"$schema": "http://json-schema.org/draft-07/schema#", keyword: kinds})
+
+
+def nested(kind):
+    return said('{"child": ' * 100 + f'{{"kind": {kind}}}' + ', "kind": 9}' * 100)
+
+
 TEN, REGEX = formatted(NOT_TEN), {"structured_outputs": {"regex": "a+"}}
 TOOLS = {"tools": [tool(NOT_TEN, "a", strict=True), tool(NOT_TEN, "b")]}
 CASES = {
@@ -64,6 +74,9 @@ CASES = {
     ),
     "a class of letters": (formatted({"pattern": r"^\p{Lu}$"}), [said('"é"')], "`pattern`"),
     "decimal steps": (formatted({"multipleOf": 0.01}), [said("0.07")], None),
+    **{f"a deep tree of {keyword}": (tree(keyword), [nested(9)], None) for keyword in ("anyOf", "oneOf")},
+    "a bad leaf of it": (tree("anyOf"), [nested(10)], "`anyOf`"),
+    "two branches that fit": (formatted({"oneOf": [{}, NOT_TEN]}), [said("1")], "`oneOf`"),
     "no JSON": (TEN, [said("Ten.")], "is not JSON"),
     "only reasoning": (TEN, [said(None)], "is not JSON"),
     "the text of an EOS": (TEN, [said("\n11</s>")], None),

@@ -39,6 +39,21 @@ def _pattern(_: Any, pattern: str, value: Any, __: Any) -> Iterator[ValidationEr
         yield ValidationError("")
 
 
+def _branching(fits: dict[tuple[int, int], bool]) -> dict[str, Any]:
+    """The library's own keywords find every error of every branch, which is exponential in a recursive union."""
+
+    def fitting(validator: Any, branches: list[Any], value: Any) -> Iterator[bool]:
+        for branch in branches:
+            if (key := (id(branch), id(value))) not in fits:
+                fits[key] = next(validator.descend(value, branch), None) is None
+            yield fits[key]
+
+    return {
+        "anyOf": lambda *args: [] if any(fitting(*args[:3])) else [ValidationError("")],
+        "oneOf": lambda *args: [] if sum(fitting(*args[:3])) == 1 else [ValidationError("")],
+    }
+
+
 _DECODER = json.JSONDecoder(parse_float=_number)
 _KEYWORDS = {"pattern": _pattern, "dependencies": Draft7Validator.VALIDATORS["dependencies"]}
 
@@ -49,7 +64,11 @@ def _fault_in(text: str, schema_json: bytes) -> str:
     except json.JSONDecodeError:
         return "is not JSON"
     schema = _DECODER.decode(schema_json.decode())
-    draft = validators.extend(validators.validator_for(schema, Draft202012Validator), _KEYWORDS)
+    draft = validators.extend(
+        validators.validator_for(schema, Draft202012Validator), _KEYWORDS | _branching({})
+    )
+    if isinstance(schema, dict):
+        schema.pop("$schema", None)  # Or a reference to the root would bring the library's keywords back.
     error = next(
         draft(schema, registry=Registry()).iter_errors(value), None
     )  # That registry fetches nothing.
@@ -77,6 +96,7 @@ def _judge(texts: list[str], schema_json: bytes) -> str:
 if __name__ == "__main__":
     signal.signal(signal.SIGPROF, _on_timer)
     resource.setrlimit(resource.RLIMIT_DATA, (_MAX_BYTES, _MAX_BYTES))
+    sys.setrecursionlimit(4000)  # Each level of a reply takes about ten frames.
     with suppress(EOFError, BrokenPipeError):
         while True:
             sys.stdout.buffer.write(pickle.dumps(_judge(*pickle.load(sys.stdin.buffer))))
