@@ -59,6 +59,7 @@ def nested_places(geo):
         (CHAT, "stream_options", key),
         *[(path, "messages", [HI[0] | key]) for path in (CHAT, MESSAGES)],
         (CHAT, "messages", [HI[0] | {"additional_kwargs": {"Inference-Geo": geo}}]),
+        (CHAT, "messages", [HI[0] | {"x-inference-geo": geo.upper()}]),
         (MESSAGES, "messages", saying(text | key)),
         (RESPONSES, "input", [HI[0] | key]),
     ]
@@ -76,6 +77,12 @@ def test_one_that_only_repeats_the_bodys_own_is_not():
         assert read_fields(json.dumps({"inference_geo": "asia", name: value}).encode())
         with pytest.raises(ApiError):
             read_fields(json.dumps({"inference_geo": "eu", name: value}).encode())
+
+
+def test_nor_is_a_callers_own_key_or_an_sdks_parsed_copy_of_a_reply():
+    copies = {key: {"data_residency": "asia"} for key in ("parsed", "parsed_arguments", "parsed_output")}
+    body = {"metadata": {"requires_data_residency": "no"}, "messages": [HI[0] | copies]}
+    assert read_fields(json.dumps(body).encode()) == body
 
 
 def places_for(control):
