@@ -16,7 +16,7 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.controller.dealer import Dealer
 from lanternfall.controller.inventory import Inventory, Rented
 from lanternfall.controller.needs import Cover
-from lanternfall.controller.observation import Observer
+from lanternfall.controller.observation import Observer, stopping_in
 from lanternfall.controller.policy import (
     KEPT_DECISIONS,
     LEASE_KEY,
@@ -33,7 +33,7 @@ from lanternfall.controller.reconciler import Reconciler
 from lanternfall.controller.sharing import Weights
 from lanternfall.controller.telemetry import Silence, Telemetry
 from lanternfall.protocol.lease import Lease
-from lanternfall.protocol.needs import chooses_models, least_blocks, may_run
+from lanternfall.protocol.needs import Need, chooses_models, least_blocks, may_run
 from lanternfall.protocol.node import ClusterConfig, Member, Node, NodeIO, StoreEntry
 from lanternfall.protocol.sizing import (
     Demand,
@@ -232,11 +232,17 @@ class Leader:
             for pod, model in dealer.changes(cover.relying_on):
                 reconciler.change_model(pod, model)
         else:
-            listed = {region: [*pods.values()] for region, pods in self._inventory.by_region.items()}
+            machines = {
+                name: [pod.pool.name for pod in pods.values()]
+                + stopping_in(self._fleet.region_named[name], listing)
+                for name, pods in self._inventory.by_region.items()
+            }
             for pod, model in dealer.replacements(cover.relying_on):
                 region = self._fleet.region_named[pod.order.region]
-                if region.name not in listing.unseen:
-                    reconciler.replace(region, pod, model, listed[region.name])
+                if region.name in listing.unseen:
+                    continue
+                if reconciler.replace(region, pod, model, machines[region.name]) and pod.role == "decode":
+                    self._history.promise(Need(model), (region.name, pod.pool.name))
         return self._record(state, reconciler, self._doubts)
 
     def _dealer(self, now_s: float) -> Dealer:

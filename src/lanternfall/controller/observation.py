@@ -84,7 +84,7 @@ class Observer:
         sources = []
         for region in self._fleet.regions:
             seen = self._last.get(region.name)
-            stopping = _stopping(region, listing)
+            stopping = stopping_in(region, listing)
             for name, supply in seen.supplies.items() if seen else ():
                 if not (seen and (pool := region.pool_named.get(name)) and region.quota_of(pool)):
                     continue
@@ -106,7 +106,7 @@ class Observer:
             pods = self._inventory.staying(region.name)
             sizes = {n: size_of(region.name, pool, decode_share) for n, pool in region.pool_named.items()}
             census = Counter(map(_pool_and_phase, self._inventory.by_region[region.name].values()))
-            census.update([(name, "leaving") for name in _stopping(region, listing)])
+            census.update([(name, "leaving") for name in stopping_in(region, listing)])
             working = [census[name, "serving"] for name in sizes]
             pod_size = self.pod_sizes[index] = fmean(sizes.values(), working if any(working) else None)
             counts = Counter([pod.model for pod in pods])
@@ -221,7 +221,7 @@ class Observer:
         return Quote.of(region, usual | {n: last[n].usd_per_hour for n in rented if n in last} | believed)
 
 
-def _stopping(region: Region, listing: Listing) -> list[str]:
+def stopping_in(region: Region, listing: Listing) -> list[str]:
     """The pool of each machine that is being stopped."""
     return [region.pool_of(o.name, spot=o.spot).name for o in listing.stopping if o.region == region.name]
 

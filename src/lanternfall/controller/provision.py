@@ -42,6 +42,9 @@ class History:
         for need in [need for need, until_s in self.moving.items() if until_s < now_s]:
             del self.moving[need]
 
+    def promise(self, need: Need, pool: tuple[str, str]) -> None:
+        self.promised[need, pool] = self.lapses_s()
+
     def lapses_s(self) -> float:
         return self._now_s() + 2 * _TURN_S
 
@@ -117,7 +120,7 @@ class Provisioner:
             for source in cover.sources_of(owed) if self._history.promised else ():
                 if (owed.need, source.key) in self._history.promised and self._has_room(source):
                     del self._history.promised[owed.need, source.key]
-                    if not cover.awaits_spare(owed):
+                    if cover.lacks(owed) or owed.need in self._history.moving or self._is_planned(source):
                         self._order(source, owed)
             if owed.need in self._history.moving and not cover.is_at_its_floor(owed):
                 del self._history.moving[owed.need]
@@ -226,7 +229,7 @@ class Provisioner:
         _, pod, source, holders = longest
         cover.end_turns(holders)
         if not self._give_way(pod, source, owed):
-            self._history.promised[owed.need, source.key] = self._history.lapses_s()
+            self._history.promise(owed.need, source.key)
         return True
 
     def _worth_a_turn(self, owed: Owed) -> list[tuple[Rented, Source]]:

@@ -137,18 +137,19 @@ class Reconciler:
         self._retirements.append(pod.order.name)
         self.actions.append(f"retire {pod.order.name}")
 
-    def replace(self, region: Region, pod: Rented, model: str, listed: list[Rented]) -> None:
-        """Retires a pod in favour of one with another model. With no room for that yet, a later slot orders it.
+    def replace(self, region: Region, pod: Rented, model: str, machines: list[str]) -> bool:
+        """Retires a pod in favour of one with another model. Returns whether that must wait for its place.
 
-        `listed` has all of the region's pods, and gains the new one.
+        `machines` has the pool of each in the region, with those that are stopping, and gains the new one.
         """
-        listed.append(pod)
+        machines.append(pod.pool.name)
         if self._cover.relying_on(pod) or pod.is_owned or not may_run(self._fleet, model, region.name):
-            return
+            return False
         self.retire(pod)
-        in_pool = sum([each.pool.name == pod.pool.name for each in listed])
-        if len(listed) <= region.quota_pods and in_pool <= region.quota_of(pod.pool):
-            self.launch(region, pod.pool, pod.role, model)
+        if len(machines) > region.quota_pods or machines.count(pod.pool.name) > region.quota_of(pod.pool):
+            return True
+        self.launch(region, pod.pool, pod.role, model)
+        return False
 
     def resize(
         self,
