@@ -300,7 +300,7 @@ class Archiver:
             return []
         after = 0 if state.config.get("allow_msg_ttl") else whole_through
         live = LiveLog(self._connection, name, TABLE_BATCH_BYTES)
-        keys, through = await read_keys(live, after, state, self._copy_what_presses)
+        keys, through = await read_keys(live, self._disk, after, state, self._copy_what_presses)
         files = in_files(keys, MAX_FILE_BYTES)
         lasts = [*(messages[-1].seq for messages in files[:-1]), through]
         firsts = [seq + 1 for seq in (after, *lasts[:-1])]

@@ -1,9 +1,10 @@
-"""Reads a live log from the files of this node's own replica, for its archiver and for busy settlers.
+"""Reads a live log or a table from the files of this node's own replica, for its archiver and for busy settlers.
 
 This costs less than a direct read, which makes a message of NATS for each entry and gives at most 1 MiB.
 """
 
 from bisect import bisect_right
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -34,3 +35,19 @@ def read_own_replica(
                 )
                 after = each.seq
     return messages
+
+
+def read_own_table(node_disk: Path, table: str, after: int) -> Iterator[list[Message]]:
+    """Gives the later writes in each full file, up to the first that is not intact. Some have been replaced.
+
+    The server may drop those meanwhile, but only for a write that is further on.
+    """
+    folders = (each for each in disk.streams_in(node_disk) if each.name == table)
+    with suppress(OSError):
+        for block in [path for folder in folders for path in disk.blocks_in(folder)][:-1]:
+            content = memoryview(block.read_bytes())
+            records = [each for _, each in disk.intact_in(block, content)]
+            if sum([each.size_bytes for each in records]) < len(content):
+                return
+            later = [each for each in records if each.is_message and each.seq > after]
+            yield [Message(r.seq, r.at_ns, r.subject.decode(), r.headers, bytes(r.body)) for r in later]

@@ -1,9 +1,12 @@
 """Reads from the store what an archive lacks of a table."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from pathlib import Path
 from typing import TypeVar
 
+from lanternfall.cluster.store.archive.local import read_own_table
 from lanternfall.runtime.archive import BULK_BYTES, LiveLog, LiveState, Message
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import TIMEOUT_S, StoreAway
@@ -13,10 +16,15 @@ T = TypeVar("T")
 # For each batch NATS goes through every key, which takes 0.3 s after five years. So batches are large.
 TABLE_BATCH_BYTES = 4 * BULK_BYTES
 _TRIES = 4
+_MANY_WRITES = 200_000  # So many are read from the node's own files, which is quicker than to ask NATS.
 
 
 async def read_keys(
-    live: LiveLog, after: int, state: LiveState, between_batches: Callable[[], Awaitable[None]]
+    live: LiveLog,
+    node_disk: Path,
+    after: int,
+    state: LiveState,
+    between_batches: Callable[[], Awaitable[None]],
 ) -> tuple[list[Message], int]:
     """Returns every key that was past that revision at one moment, in order, and the table's last revision then.
 
@@ -33,6 +41,13 @@ async def read_keys(
 
     latest: dict[str, Message] = {}
     through, end = after, state.last
+    if state.last - max(after, state.first) > _MANY_WRITES and not state.config.get("allow_msg_ttl"):
+        files = read_own_table(node_disk, state.config["name"], after)
+        while (own := await asyncio.to_thread(next, files, None)) is not None:
+            latest |= {message.subject: message for message in own}
+            through = max([through, *(message.seq for message in own)])
+            with suppress(OSError):
+                await between_batches()
     while True:
         messages, pending = await patiently(live.read, through)
         if not messages:
