@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.controller import controller
-from tests.controller.test_dealer import SERVERS, dealt
+from lanternfall_lab.emulation.events import Reclaim
+from tests.controller.test_dealer import SERVERS, dealt, publish
 
 
 @pytest.mark.parametrize("models", [3, 4])
@@ -17,3 +18,16 @@ def test_the_place_that_a_model_gives_up_goes_to_the_one_whose_turn_it_is(models
         rig.run(15)
         had_pods |= {pod.model for pod in rig.pods.values() if pod.draining_s is None}
     assert had_pods == rig.mix.keys()
+
+
+@pytest.mark.parametrize("floor", [0, 1])
+def test_a_fixed_fleet_gives_up_a_stand_in_though_another_model_has_come_to_rely_on_it(floor):
+    sizes = {"prefill_pods": 0, "min_prefill_pods": 0, "decode_pods": 1, "min_decode_pods": 1, "max_pods": 3}
+    fleet = replace(SERVERS, regions=(region := replace(SERVERS.regions[0], **sizes),), links=())
+    rig = dealt({"a": 0.5, "b": 0.5}, "fixed", 0.02, fleet, 30)
+    publish(rig, *(replace(model, min_pods=floor) for model in rig.fleet.models))
+    rig.cloud.apply(Reclaim(region=region.name, fraction=1, notice_s=0, for_s=200))
+    rig.run(180)
+    assert [each.order.spot for each in rig.cloud.listing().instances] == [False]
+    rig.run(600)
+    assert sorted(each.order.spot for each in rig.cloud.listing().instances) == [False] * floor + [True]

@@ -112,6 +112,19 @@ class Provisioner:
         left_out = [owed for owed in table if not owed.is_in_turn and self._history.overdue_s(owed)]
         if left_out and self._history.are_turns_stuck() and not (self._taken or self._inventory.unsettled):
             self._take_a_turn(max(left_out, key=self._history.overdue_s))
+        for region in () if self._may_rent else self._sizes:
+            self._release_stand_in(region)
+
+    def _release_stand_in(self, region: str) -> None:
+        """A fixed fleet goes back to its counts, even if needs have come to rely on every pod."""
+        sizes, supplies = self._sizes[region], self._seen[region].supplies
+        pods = [pod for pod in self._inventory.staying(region) if pod.takes_work]
+        if len(pods) > sum(sizes.values()):
+            holders = [(pod, self._cover.relying_on(pod)) for pod in pods if pod.role == "decode"]
+            for pod, needs in holders if all(needs for _, needs in holders) else ():
+                if supplies[pod.pool.name].rented > sizes[pod.pool.name]:
+                    self._cover.end_turns(needs)
+                    break
 
     def _keep_promises(self, table: Sequence[Owed]) -> None:
         """Otherwise the place that one need has given up for another could be rented for it again."""
