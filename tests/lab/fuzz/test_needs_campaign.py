@@ -5,6 +5,7 @@ import pytest
 from lanternfall.controller import needs, provision
 from lanternfall.controller.controller import Leader
 from lanternfall.controller.observation import Observer
+from lanternfall.controller.reconciler import Reconciler
 from lanternfall.protocol import needs as rule
 from lanternfall_lab.fuzz.needs import run
 from lanternfall_lab.fuzz.needs.oracle import Machine, Place, Want, can_all_be_met
@@ -32,6 +33,23 @@ def test_so_does_one_whose_turn_takes_two_steps(monkeypatch):
         run, "could_have_a_turn", lambda want, owed, *rest: can_all_be_met([*owed, want], *rest)
     )
     assert run_needs_seed(609).breaches == []
+
+
+def test_the_place_of_a_pod_that_is_retired_for_another_model_goes_to_that_model(monkeypatch):
+    def replace(self, region, pod, model, machines, original=Reconciler.replace):
+        if waits := original(self, region, pod, model, machines):
+            meant[region.name, pod.pool] = model
+        return waits
+
+    def launch(self, region, pool, role, model, original=Reconciler.launch):
+        if (region.name, pool) in meant:
+            kept.append(meant.pop((region.name, pool)) == model)
+        return original(self, region, pool, role, model)
+
+    meant, kept = {}, []
+    monkeypatch.setattr(Reconciler, "replace", replace)
+    monkeypatch.setattr(Reconciler, "launch", launch)
+    assert run_needs_seed(39).breaches == [] and set(kept) == {True}
 
 
 def test_the_oracle_frees_a_large_pod_only_if_its_model_has_somewhere_else_to_go():
