@@ -280,7 +280,7 @@ def test_schedulers_keep_waiting_for_a_models_pod_while_the_leader_changes(kille
     rig.run(6 + killed_after_s)
     rig.cluster.kill(rig.leaders()[0])
     rig.run(40)
-    assert 6 < max(np.diff(told_s)) < demand._PROMISE_S - 1
+    assert 6 < max(np.diff(told_s)) < demand.PROMISE_S - 1
 
 
 class StartsAndStops:

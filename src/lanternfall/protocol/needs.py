@@ -6,6 +6,7 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.tokens import memory_blocks
 
 WANTED_S = 300.0  # A need keeps a pod for this long after its last request, unless it must take turns.
+PROMISE_S = 18.0  # Long enough for another controller to take over, which leaves 13 s between two `Prices`.
 _COLD_LOAD_S = 120.0
 
 
@@ -40,6 +41,11 @@ def least_blocks(fleet: Fleet) -> int:
 def chooses_models(fleet: Fleet) -> bool:
     """Engines that the fleet file lists by URL are started by the operator, with the operator's models."""
     return fleet.rents_engines or not fleet.has_real_engines
+
+
+def has_dealer(fleet: Fleet) -> bool:
+    """With one model, no pod means that the whole fleet is down, and clients should hear that at once."""
+    return fleet.controllers > 0 and chooses_models(fleet) and len(fleet.model_named) > 1
 
 
 def loading_s(fleet: Fleet) -> float:

@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 from math import inf
 
-from lanternfall.protocol.needs import WANTED_S, Need, least_blocks, loading_s
+from lanternfall.protocol.needs import PROMISE_S, WANTED_S, Need, has_dealer, least_blocks, loading_s
 from lanternfall.protocol.sizing import (
     FRESH_S,
     AskRoster,
@@ -23,8 +23,6 @@ from lanternfall.scheduler.admission.waiting import MAX_OFFERS
 from lanternfall.scheduler.pool import Pool, Shared
 from lanternfall.scheduler.streams.stream import Stream
 from lanternfall.scheduler.usage_digest import UsageDigest
-
-_PROMISE_S = 18.0  # Long enough for another controller to take over, which leaves 13 s between two `Prices`.
 
 
 @dataclass(slots=True)
@@ -51,21 +49,26 @@ class DemandReporter:
         self._least_blocks = least_blocks(shared.node.config.fleet)
         self._prices_term = 0
         self._asked_about: tuple[str, ...] = ()  # Pods that the controller does not hear from.
+        if has_dealer(shared.node.config.fleet):  # As for each model, the promise is assumed at first.
+            for region in self._fleet_state.regions.values():
+                region.expects_pod_until_s = self._io.now_s() + PROMISE_S
 
     def on_prices(self, _: str, prices: Prices) -> None:
         if prices.term >= self._prices_term:
+            for region in () if self._prices_term else self._fleet_state.regions.values():
+                region.expects_pod_until_s = -inf
             self._prices_term = prices.term
             self._asked_about = prices.unheard
             self._fleet_state.set_prices(prices)
             for name in self._fleet_state.regions.keys() & prices.changing_in:
-                self._fleet_state.regions[name].expects_pod_until_s = self._io.now_s() + _PROMISE_S
+                self._fleet_state.regions[name].expects_pod_until_s = self._io.now_s() + PROMISE_S
             for model, pool in self._pools.items():
                 if 0 < prices.least_blocks < self._least_blocks and (blocks := pool.allow_for_smaller_pods()):
                     self._need_at_least(model, blocks)
                 if model not in self._node.config.fleet.model_named:
                     pool.unserved.promised_until_s = self._io.now_s()
                 elif prices.deals:
-                    pool.unserved.promised_until_s = self._io.now_s() + _PROMISE_S
+                    pool.unserved.promised_until_s = self._io.now_s() + PROMISE_S
 
     def _need_at_least(self, model: str, blocks: int) -> None:
         """Earlier requests' lengths were not noted, since every pod could hold them."""

@@ -11,7 +11,7 @@ from operator import attrgetter
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.models import ModelSpec
-from lanternfall.protocol.needs import Need, chooses_models
+from lanternfall.protocol.needs import PROMISE_S, Need, has_dealer
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.residency import Residency
 from lanternfall.protocol.serving import DrainStreams, Urgency, room_tokens_in
@@ -95,12 +95,9 @@ class Pool:
         self.rules = RECOVERY_RULES[model.abilities.recovery](model.name, state.models)
         self.availability = Availability(node.io, state)
         self.unserved = UnservedQueue(node.io, self.availability, shared.fleet_state.regions)
-        promises_s = [each.unserved.promised_until_s for each in shared.pools.values()]
-        if shared.pools and chooses_models(
-            node.config.fleet
-        ):  # With one model, only its regions had promises.
-            promises_s += [each.expects_pod_until_s for each in shared.fleet_state.regions.values()]
-        self.unserved.promised_until_s = max(promises_s, default=-inf)  # A new model is dealt pods too.
+        if model.name in node.config.fleet.model_named and has_dealer(node.config.fleet):
+            # Until the first `Prices` come. Otherwise a scheduler that restarts would refuse all who waited.
+            self.unserved.promised_until_s = node.io.now_s() + PROMISE_S
         self.reachability = shared.reachability
         self._io = node.io
         self.replica_holders = self.replica_holders_kind(state, node.io)
