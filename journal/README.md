@@ -1045,6 +1045,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [kubectl drain took a pool's last engine](bugs/bug-a-drain-took-every-engine.md)
 - [A dropped or closed trio saved requests that were in no hole](bugs/bug-a-dropped-trio-saved-in-no-hole.md)
 - [One stream from abroad made its scheduler ping every scheduler of that region](bugs/bug-a-far-stream-pings-every-far-scheduler.md)
+- [A fixed fleet kept an on-demand stand-in above its counts](bugs/bug-a-fixed-fleet-kept-its-stand-in.md)
 - [A frozen pod passed for a short deadline](bugs/bug-a-frozen-pod-passed-for-a-short-deadline.md)
 - [A frozen scheduler billed a call that had timed out](bugs/bug-a-frozen-scheduler-billed-a-call-that-timed-out.md)
 - [A second settler's verdicts and copies changed bills once records had been dropped](bugs/bug-a-frozen-settlers-verdicts-were-counted-again.md)
@@ -1077,6 +1078,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A restore succeeded though its bucket refused the latest keys](bugs/bug-a-refused-restore-succeeds.md)
 - [A regrouping without the store left a gap in the marks](bugs/bug-a-regrouping-left-a-gap.md)
 - [A relayed status lengthened a stream's pause](bugs/bug-a-relayed-status-lengthened-a-pause.md)
+- [The successor of a pod that was replaced waited for a `stop`, or had the old model](bugs/bug-a-replaced-pods-successor-waited-or-had-its-old-model.md)
 - [A reply broke its schema, and completed as good](bugs/bug-a-reply-broke-its-schema.md)
 - [A reply did not wait for the only pod with the plugin to restart](bugs/bug-a-reply-did-not-wait-for-the-plugins-pod.md)
 - [A reserved pod was retired to make way for a need](bugs/bug-a-reserved-pod-made-way-for-a-need.md)

@@ -13,8 +13,11 @@ Its steps were run in turn on one store, with the changes made between them, and
 | NATS's collections, which go through every key | With a million keys, 600 MB of large writes and reads took 6.9 s of CPU, against 3.4 with none | Past 100,000 keys, Go's default lets the heap double, where we had allowed a quarter | 3.2 s, and 647 MB against 356 |
 | An empty archive's first copy of the table | It did not end in any of three runs of several minutes, so no backup could be made. NATS goes through every key for each batch of 1,024, which took 0.4 s; any failed call began it all again; and no log was archived meanwhile | Batches are 16 times as large, a call is tried four times, and logs that press are copied between batches | 9 minutes, of which 4 were CPU. A backup then took 8 s, and its restore 93 s, with every key |
 | A start's two passes in Python, or three on a lone node | 15 to 21 µs of CPU for each key | What a full file holds is noted beside it, and counts while the file's CRC is the same (`block_notes.py`) | 1.8 µs, or 3.5 on a lone node, with 300,000 keys. The notes take a sixth of the table's size |
+| That first copy, again | 9 minutes | A large table's full files are read from the node's own disk, and only the rest through NATS | Not run again at this age |
 | A list of keys | Cut at 100,000 without a word | It is read in pages | |
 | A scheduler's question whether there is any tenant | It listed them all | It asks for their count | |
+
+The whole check has since passed in one go with 200 days, or 307,000 keys, on three crowded cores. One node restarted in 12 s, all in 27, and a backup took 4.
 
 **Wrong guesses.** We took the empty commit before each read for NATS's cost, but it takes 1 to 3 ms at any age. Shortcuts in the parser of records gained nothing that we could measure, and were taken out.
 
