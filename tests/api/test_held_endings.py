@@ -46,6 +46,15 @@ def _without_ids(raw):
     return b"\n".join([line for line in raw.split(b"\n") if not line.startswith(b"id:")])
 
 
+async def test_the_error_for_an_unsaved_completion_leaves_time_for_a_resume(rig):
+    site, began_s = await rig.start(stepping=True), time.monotonic()
+    heard = await site.open(completion(7), x_deadline_ms="20000")
+    stall(rig, HOME, FAR)
+    site.core.emit(7)
+    assert (await heard.until()).ending == "deadline_exceeded"
+    assert began_s + 20 - time.monotonic() == pytest.approx(1.25, abs=0.3)
+
+
 @pytest.mark.parametrize("prompt", [ONE, SEVERAL])
 @pytest.mark.parametrize("stepping", [False, True])
 @pytest.mark.parametrize("deadline_s", [2, 5, 600])

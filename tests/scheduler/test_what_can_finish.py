@@ -1,9 +1,12 @@
 """A request is accepted only if it can finish, in memory and in time, and leaves the others able to."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet
+from lanternfall.config.objectives import Objectives
 from lanternfall.scheduler.admission.fair_share import QuotaStatus
 from lanternfall_lab.emulation.events import Slow
 from tests.known_issues import known_issue
@@ -235,3 +238,13 @@ def test_a_reply_that_is_known_to_need_less_than_twice_its_deadline_is_accepted_
     client = rig.ask(100, 400, deadline_s=5)
     rig.finish()
     assert client.outcome == "length" or not client.accepted
+
+
+@pytest.mark.parametrize("engine", [SERVER, {}], ids=["server", "rack"])
+def test_a_loose_objective_does_not_make_an_idle_fleet_refuse_a_short_deadline(monkeypatch, engine):
+    loose = Objectives(tpot_ms=2000, ttft_base_ms=60_000)
+    monkeypatch.setattr("tests.scheduler.rig.Fleet", partial(Fleet, objectives=loose))
+    rig = Rig(decode=1, **engine)
+    client = rig.ask(10, 2, deadline_s=3)
+    rig.finish()
+    assert client.outcome == "length"
