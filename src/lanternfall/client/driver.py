@@ -9,6 +9,7 @@ import threading
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable, Coroutine
 from concurrent import futures
+from functools import cached_property
 from time import monotonic, sleep
 from typing import Any, Generic, TypeVar
 
@@ -18,10 +19,11 @@ from lanternfall.client.call import Call
 from lanternfall.client.endpoints import Endpoint, PauseDetector, ProbeT, finish_search
 from lanternfall.client.probes import GEO_PATH, note_failed_probe, note_geo, note_probe, probe_request
 from lanternfall.client.state import ClientState
-from lanternfall.client.turns import Turn, Turns, take_turn, take_turn_blocking
+from lanternfall.client.turns import Turn, Turns, end_turn, take_turn, take_turn_blocking
 from lanternfall.client.wire import unwatched
 
 T = TypeVar("T")
+_RETRIES_AT_ONCE, _RETRY_TURN_S, _NO_WAIT_S = 16, 0.05, 3.0
 _PROBES_WHILE_PAUSED = 3  # One that failed would send all who wait for it round again.
 
 
@@ -138,8 +140,20 @@ class BlockingDriver(Driver[futures.Future[bool]]):
 
 
 class AsyncioDriver(Driver[asyncio.Task[bool]]):
+    @cached_property
+    def _retries(self) -> Turns:
+        return Turns(_RETRIES_AT_ONCE)
+
     async def search(self, call: Call) -> Endpoint | None:
-        return await finish_search(call.search(self.probe))
+        found = await finish_search(call.search(self.probe))
+        if found and not call.begun and self.pauses.was_paused(monotonic()):
+            await self._wait_for_time_to_retry(call)
+        return found
+
+    async def _wait_for_time_to_retry(self, call: Call) -> None:
+        """A loop that is far behind would time its tries out before it read their answers, and so stay behind."""
+        if turn := await take_turn(self._retries, call.due_s, max(call.wait_s - _NO_WAIT_S, 0.0)):
+            asyncio.get_running_loop().call_later(_RETRY_TURN_S, end_turn, turn)
 
     async def _sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)

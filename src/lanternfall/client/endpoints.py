@@ -411,7 +411,14 @@ class Search(Generic[ProbeT]):
     async def take_turn(self) -> Turn | None:
         """It goes on without one if its time is nearly up."""
         wait_s = 0.0 if self.found else max(self._until_s - monotonic() - _HURRY_S, 0.0)
-        return await take_turn(self._turns, self._deadline_s, wait_s)
+        queued_s = monotonic()
+        turn = await take_turn(self._turns, self._deadline_s, wait_s)
+        # In a crowd, one answer serves all who were waiting. A probe for each would cost more than their calls.
+        for endpoint in chain(*self._waves) if monotonic() > queued_s + _MIN_PAUSE_S else ():
+            is_sound = endpoint.answered_s > max(queued_s, endpoint.failed_s) and endpoint.can_serve
+            if is_sound and not self.found and self._wanted(endpoint):
+                self._take_unless_crowded(endpoint, monotonic())
+        return turn
 
     def advance(self, now_s: float) -> float | None:
         """Returns None once a scheduler is found, every probe has failed, or the deadline has passed."""
