@@ -1050,6 +1050,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A frozen scheduler billed a call that had timed out](bugs/bug-a-frozen-scheduler-billed-a-call-that-timed-out.md)
 - [A second settler's verdicts and copies changed bills once records had been dropped](bugs/bug-a-frozen-settlers-verdicts-were-counted-again.md)
 - [A stream got no empty event while its ending was held](bugs/bug-a-held-ending-had-no-pings.md)
+- [The error for a held ending came later than promised](bugs/bug-a-held-endings-error-came-late.md)
 - [A hole missed the hour of its requests](bugs/bug-a-hole-missed-the-hour-of-its-requests.md)
 - [A kept reply lacked the logprobs from before its failover](bugs/bug-a-kept-reply-lacked-its-first-logprobs.md)
 - [A large hour could not be exported, and a smaller one paused streams](bugs/bug-a-large-hour-could-not-be-exported.md)
@@ -1062,6 +1063,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A chat with images could not be counted if its text was over the window](bugs/bug-a-long-chat-with-images-could-not-be-counted.md)
 - [A long hole was forgotten](bugs/bug-a-long-hole-was-forgotten.md)
 - [A look-up watched for its verdict too late](bugs/bug-a-look-up-watched-for-its-verdict-too-late.md)
+- [A loose `tpot_ms` made an idle fleet refuse short deadlines](bugs/bug-a-loose-tpot-refused-short-deadlines.md)
 - [A lost scheduler stopped `counted_through`](bugs/bug-a-lost-scheduler-stopped-counted-through.md)
 - [A missed batch waited for a holder that lacked it](bugs/bug-a-missed-batch-waited-for-a-holder-that-lacked-it.md)
 - [A model that was just published answered 503 for three seconds](bugs/bug-a-new-model-could-not-be-waited-for.md)
@@ -1085,6 +1087,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A reserved pool that was made smaller kept its extra machines](bugs/bug-a-reserved-pool-stayed-over-its-count.md)
 - [A controller that restarted retired the only large pod](bugs/bug-a-restarted-controller-forgot-needs.md)
 - [A pod that had restarted passed for one that had stopped the attempt](bugs/bug-a-restarted-pod-passed-for-one-that-had-stopped-the-attempt.md)
+- [A scheduler that had just restarted refused the requests that had waited for a pod](bugs/bug-a-restarted-scheduler-refused-those-who-waited.md)
 - [After a restore that lost a chunk of calls, their further tries were billed again](bugs/bug-a-restore-forgets-billed-calls.md)
 - [A restore left running clients with a binding that it had lost](bugs/bug-a-restore-lowers-the-revision-of-geos.md)
 - [Two kinds of restore lost bills and showed no hole](bugs/bug-a-restore-shows-no-hole.md)
@@ -1122,12 +1125,14 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [An archive of unsettled records filled every store disk, and the store stopped for good](bugs/bug-an-archive-filled-the-stores-disks.md)
 - [A disk that had lost its file of tenants restored with no error](bugs/bug-an-emptied-table-passed-for-unwritten.md)
 - [An engine's first grammar decided which schemas were enforced](bugs/bug-an-engines-first-grammar-decided-what-was-enforced.md)
+- [A front or a program that exited left its replies running](bugs/bug-an-exit-said-no-farewell.md)
 - [An export with many corrections paused streams](bugs/bug-an-export-of-corrections-paused-streams.md)
 - [An export of usage paid for everyone's streams](bugs/bug-an-export-paid-for-everyones-streams.md)
 - [One old backup with no manifest failed a sound restore](bugs/bug-an-old-backup-without-a-manifest-failed-a-restore.md)
 - [Nodes of 0.3.1 could join, and served a bound tenant outside](bugs/bug-an-old-node-joins-and-ignores-residency.md)
 - [An unstreamed call that could not be recorded got `504`](bugs/bug-an-unrecorded-call-got-504.md)
 - [An upgrade could leave a hole from 1969](bugs/bug-an-upgrade-could-leave-a-hole-from-1969.md)
+- [Anthropic's SDK retried past the deadline](bugs/bug-anthropics-sdk-retried-past-the-deadline.md)
 - [The example for Azure's prices could print that of Windows](bugs/bug-azure-price-is-that-of-windows.md)
 - [A bound request never got a pod](bugs/bug-bound-request-got-no-pod.md)
 - [A bound tenant used one scheduler](bugs/bug-bound-tenant-uses-one-scheduler.md)

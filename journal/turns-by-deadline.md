@@ -36,7 +36,13 @@ We guessed that a short deadline should stay at the nearest scheduler, since it 
 scheduler. That one had about 3,500 streams of its own, and left 297 resumes with no status line. The four schedulers abroad answered all but 4 of 2,970.
 
 One cause was found by reading. If writing tokens takes more than a tenant's share of the CPU, that debt is never paid off, and no resume got a turn until its last call, whose 0.4 s is too short on a saturated scheduler. A resume with under 8 s left now passes that debt. It still pays for being read.
-`tests/api/test_queued_resumes.py` shows that with no clock. To judge a scheduler by how long its answers take has not been tried.
+`tests/api/test_queued_resumes.py` shows that with no clock.
+
+The last row was then run four more times, on eight cores that others also used, with crowds of 3,800 to 5,200 resumes. As it was, it lost 36 and 23 requests. The faster ramp lost 64, with 833 resumes, while the whole machine was 95% busy.
+
+Some of those had every token, and asked a far scheduler for their ending with under 0.5 s left. It waited 0.5 s for the record, and so answered just after the deadline. It now answers with three quarters of that time to spare.
+
+We also had a resume pass over a scheduler that had kept another waiting for 0.4 s, and for an eighth of the time that was left. With both changes, one run lost none and the next 266. In the second, the neighbour took only 68 resumes, and its own streams left it too late for any other scheduler to answer. That showed no gain, so the rule was left out. The first change has not been run live alone.
 
 ## The front and the shipped client
 

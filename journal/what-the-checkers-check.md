@@ -133,3 +133,7 @@ Each seed draws a small fleet, traffic and faults, runs them in virtual time, an
 
 Two more programs help to trace a drill. `python -m lanternfall_lab.studies.drill.time_table drill.json` shows where the time went: by step, by kind of process, and for the slowest tenth of the machines beside the rest.
 During the load, `python -m lanternfall_lab.studies.drill.packets eth0` sorts what one machine sends by the kind of message.
+
+## Why an error can be on record as completed
+
+Two excuses let a client hear `resume_mismatch` for a request that is `completed`. Neither can be removed. In the first, the reply was written whole, its verdict may be final, and the resume comes after its copies are gone. No engine can make it again, and a final answer cannot change. In the second, a client that does not count its tries goes back to an earlier event. Its messages are then the same as those of a client whose old try was delayed on the way, and who reads the completed reply. One record must serve both, and a reply that was received whole must be `completed`. Each such error says `request_status: unknown`.

@@ -7,7 +7,9 @@ import asyncio
 import time
 from collections import Counter
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
+from math import inf
 from random import Random
+from types import SimpleNamespace
 
 import httpx2
 import pytest
@@ -17,6 +19,7 @@ from lanternfall.client.endpoints import Endpoints, Search, finish_search
 from lanternfall.client.turns import MAX_RESUMES_IN_FLIGHT, Turns, end_turn, take_turn, take_turn_blocking
 from tests.api.rig import completion, eventually, set_clients_clock
 from tests.api.test_quotas import exhaust
+from tests.known_issues import known_issue
 
 pytestmark = pytest.mark.virtual_time
 
@@ -31,8 +34,6 @@ def client_in_virtual_time():
     now_s = asyncio.get_running_loop().time
     with pytest.MonkeyPatch.context() as patch:
         set_clients_clock(patch, now_s)
-        for module in "endpoints", "geos", "probes":
-            patch.setattr(f"lanternfall.client.{module}.monotonic", now_s)
         yield
 
 
@@ -211,3 +212,51 @@ async def test_only_some_of_a_crowd_search_at_once_but_a_near_deadline_never_wai
     assert len(searching) == 256 + 1
     answer.set_result(True)
     assert all(await asyncio.gather(*searches))
+
+
+def clock_s():
+    return asyncio.get_running_loop().time()
+
+
+def search_with(endpoints, left_s, probed):
+    def probe(endpoint):
+        probed.append(endpoint.url)
+        (answer := asyncio.get_running_loop().create_future()).set_result(True)
+        return answer
+
+    return finish_search(Search(endpoints, PATIENT, probe, clock_s() + left_s, spreads=True))
+
+
+async def test_a_search_that_has_waited_for_its_turn_takes_an_answer_that_came_meanwhile():
+    endpoints, probed = Endpoints.of(["http://one", "http://other"], Random(0)), []
+    with client_in_virtual_time():
+        held = [await take_turn(endpoints.searches, clock_s() + 600, 0) for _ in range(256)]
+        searching = asyncio.create_task(search_with(endpoints, 600, probed))
+        await asyncio.sleep(1)
+        endpoints.all[1].note_probe(clock_s(), answered=True)
+        await asyncio.sleep(1)
+        end_turn(held.pop())
+        assert ((await searching).url, probed) == ("http://other", [])
+
+
+async def test_a_client_that_is_far_behind_retries_a_few_calls_at_a_time():
+    def call():
+        found = Search(endpoints, PATIENT, None, inf)
+        return SimpleNamespace(search=lambda _: found, begun=False, due_s=clock_s() + 600, wait_s=600)
+
+    with client_in_virtual_time():
+        transport = AsyncResumingTransport(["http://one"], PATIENT, httpx2.MockTransport(pytest.fail))
+        endpoints, transport.pauses.due_s = transport.client.endpoints, clock_s() - 5
+        searches = [asyncio.create_task(transport.search(call())) for _ in range(100)]
+        await asyncio.sleep(0.02)
+        assert sum(each.done() for each in searches) == 16
+        assert all(await asyncio.gather(*searches))
+
+
+@known_issue
+async def test_a_resume_with_little_time_passes_over_a_scheduler_that_is_slow_to_answer_others():
+    endpoints = Endpoints.of(["http://saturated", "http://far"], Random(0))
+    with client_in_virtual_time():
+        await take_turn(endpoints.all[0].turns, clock_s() + 5, 0)
+        await asyncio.sleep(3)
+        assert (await search_with(endpoints, 2.5, [])).url == "http://far"

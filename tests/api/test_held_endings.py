@@ -55,6 +55,15 @@ async def test_the_error_for_an_unsaved_completion_leaves_time_for_a_resume(rig)
     assert began_s + 20 - time.monotonic() == pytest.approx(1.25, abs=0.3)
 
 
+async def test_a_resume_that_has_every_token_hears_an_error_with_time_for_it_to_arrive(rig):
+    site, began_s = await rig.start(), time.monotonic()
+    heard = await site.run(completion(7), x_deadline_ms="4000")
+    stall(rig, HOME, FAR)
+    await asyncio.sleep(began_s + 3.6 - time.monotonic())
+    assert (await site.run(completion(7), last_event_id=heard.marks[-1][0])).ending == "resume_timed_out"
+    assert began_s + 4 - time.monotonic() > 0.25
+
+
 @pytest.mark.parametrize("prompt", [ONE, SEVERAL])
 @pytest.mark.parametrize("stepping", [False, True])
 @pytest.mark.parametrize("deadline_s", [2, 5, 600])

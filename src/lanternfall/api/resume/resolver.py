@@ -27,7 +27,7 @@ from typing import TypeVar
 from lanternfall.api import errors
 from lanternfall.api.errors import ApiError
 from lanternfall.api.reply.services import ReplyServices
-from lanternfall.api.reply.stages import LATE_MARGIN_S
+from lanternfall.api.reply.stages import LATE_MARGIN_S, last_moment_s
 from lanternfall.api.reply.stream import ResponseStream
 from lanternfall.api.resume import rules
 from lanternfall.api.resume.ids import Dating, ResumeToken, pod_run_of
@@ -182,10 +182,11 @@ class Resolver:
         if is_late:  # Its client has no time for yet another scheduler, so a narrower margin will do.
             left_s = request.deadline_s - time.monotonic()
             within_s = min(_WORLD_TRIP_S, max(left_s - LATE_MARGIN_S, left_s * _LAST_WAIT_SHARE))
+        elif not self._needs_tokens:
+            in_time_s = last_moment_s(request) - time.monotonic()
+            within_s = max(within_s, min(_PACE_S, in_time_s) if in_time_s > 0 else _PACE_S)
         try:
-            async with asyncio.timeout(
-                within_s if self._needs_tokens else max(within_s, _PACE_S)
-            ) as self._timeout:
+            async with asyncio.timeout(within_s) as self._timeout:
                 await self._pace.wait_for_turn(request.id)
                 if not self._needs_tokens:
                     await self._serve_ending()
