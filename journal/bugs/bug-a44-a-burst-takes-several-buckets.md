@@ -25,7 +25,7 @@ Three other designs were built as prototypes on the schedulers' buckets, in virt
 
 Dividing also refused every prompt of a sixth of the limit. It and the next design refuse a tenant that has tokens, which is worse than the bug. The last holds a burst only while nothing fails, and makes new requests wait in a partition, which the third promise rules out. It would also add a round trip to every limited request outside the owner's region, and need a new exchange between releases, so it was not taken beyond the prototype at first.
 
-**The fix for a burst** is that last design, without most of its cost. All schedulers together may spend a tenth of a bucket a second unheard, which is six times its refill, so steady traffic asks nobody. A prompt beyond that is claimed at the limit's arbiter, which a hash chooses. The request is placed and prefilled meanwhile, and only its acceptance waits. The arbiter keeps only the last 3 s of claims, each with its sender's own level, so it needs no hand-over, and a lone sender is never refused. A second arbiter hears each claim too, and decides if the first is silent. A silent one is waited for once, for 0.5 s at most, and then not until it answers again.
+**The fix for a burst** is that last design, without most of its cost. All schedulers together may spend a tenth of a bucket a second unheard, which is six times its refill, so steady traffic asks nobody. A prompt beyond that is claimed at the limit's arbiter, which a hash chooses. The request is placed and prefilled meanwhile, and only its acceptance waits. The arbiter keeps only the last 3 s of claims, each with its sender's own level, so it needs no hand-over, and a lone sender is never refused. A call with several prompts makes one claim: at first each prompt made its own, and a model that tested that was told to return in 4 s where it had to wait 50. A second arbiter hears each claim too, and decides if the first is silent. A silent one is waited for once, for 0.5 s at most, and then not until it answers again.
 
 **Test.** `tests/cluster/tenants/test_limits_through_restarts.py`, `test_debts.py` beside it, and `tests/api/test_shared_port.py`. For bursts, `tests/api/test_token_claims.py`.
 

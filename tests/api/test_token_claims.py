@@ -83,9 +83,12 @@ async def test_prompts_that_no_pod_took_do_not_count_against_their_own_scheduler
     assert waiting.response.is_success and (await sites[0].open(asking(15_000))).response.is_success
 
 
-async def test_a_refusal_says_when_the_prompt_will_fit(sites):
+@pytest.mark.parametrize("prompts", [1, 10])
+async def test_a_refusal_says_when_the_call_will_fit(sites, prompts):
     await sites[0].run(asking(15_000))
-    refused = await sites[1].run(asking(15_000))
+    body = asking(0) | {"prompt": [[1] * (15_000 // prompts)] * prompts}
+    refused = await sites[1].run(body, x_resumable="0")
+    assert not sites[1].core.jobs and not sites[1].core.token_buckets.used_s(("ada", "", LIMIT))
     assert 29_000 < int(refused.response.headers["retry-after-ms"]) < 34_000
 
 

@@ -118,7 +118,10 @@ class StreamLimits:
 
         may_run_unsent = not stream.parsed.streamed or (request.sampling and request.may_resume)
         prompt_tokens = 0 if request.resume else len(request.tokens) // TOKEN_BYTES
-        if prompt_tokens and (claims := self.tokens.claims(self._claims, limits, prompt_tokens)):
+        asked_tokens = prompt_tokens
+        if request.group:  # The first prompt claims for its whole call, since they are accepted together.
+            asked_tokens = 0 if stream.parsed.reply_options.first_choice else request.group.tokens
+        if asked_tokens and (claims := self.tokens.claims(self._claims, limits, asked_tokens)):
             stream.accept_after(partial(self._confirm, stream, claims))
         self.tokens.open(stream, limits, prompt_tokens, made if may_run_unsent else sent)
         stream.connection.limit_headers = self.tokens.headers(limits)
