@@ -120,6 +120,7 @@ that begins after its read would. A stale read cannot raise a mark, which rests 
 
 **Why some final answers take over 3 s.** A look-up reads the verdicts (0.05 to 1.1 s), builds a view (0.4 to 2.0 s), sleeps, peeks, and reads the verdicts again (0.2 to 0.9 s). Each step is several round trips to a
 leader on another continent, one after another. Watching for the verdict during the view left 16 and 5 of 36 over 3 s in two runs on starved cores, where the verdict itself was late. That showed no gain, and was taken out. [It is back](bugs/bug-a-look-up-watched-for-its-verdict-too-late.md) for slow views.
+At `ecff192d`, one run of that fleet on two cores had a median of 1.9 s, and 5 of 72 over 3 s, of which the longest took 3.6 s. Those cores were 90% busy, with no steal, so it does not show whether idle ones would have any.
 
 ## What is left
 
