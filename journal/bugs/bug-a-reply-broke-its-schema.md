@@ -15,7 +15,7 @@
 - To refuse every schema with such a keyword. Pydantic writes `oneOf` and siblings of `$ref`, and Zod writes `not`. Models mostly keep to those unforced, so working programs would break. A list would also fall short again, and differs by backend.
 - To validate in the pod's own process, or in a thread. A tenant's pattern can take any time in `re`, which holds the interpreter's lock. A subschema's `$schema` also makes the library drop any keyword that we override. So a child process does it, under a timer of CPU time, and tenants take turns.
 
-**What failed.** A model that tested the fix showed that a valid reply of 320 characters under a recursive union ran out of time. The library finds every error of every branch, so its cost was exponential in the reply's depth. Each branch now stops at its first error, and its result is remembered. A reply that still cannot be validated in time gets the error, since nothing has shown it to be good.
+**What failed.** A model that tested the fix showed that a valid reply of 320 characters under a recursive union ran out of time. The library finds every error of every branch, so its cost was exponential in the reply's depth. Each branch now stops at its first error, and its result is remembered. It also showed that `\W` was read as Unicode, where xgrammar reads ASCII, so a `pattern` may now match either way. A reply that still cannot be validated in time gets the error, since nothing has shown it to be good.
 
 **Test.** `tests/engine/vllm/test_broken_schemas.py`, and `tests/real/test_grammar_backends.py` on vLLM.
 

@@ -19,3 +19,5 @@ It was then tried alone. An idle fleet refused such replies, and 11 of 59 tests 
 **Cost.** A program that asks for as many tokens as fit in a deadline, with `ignore_eos`, must ask for fewer or leave that option out. Five tests did that. Each now asks for a reply that still cannot end in time, and asserts what it did before.
 
 **Engines that nobody has calibrated.** A pod's slowdown cannot stand in for a profile, since it returns to 1 while the pod is idle, and rises with load. So each pod reports the quickest step that it has seen over 32 tokens of a stream that ran alone, and a scheduler judges by the least of those once every pod has one. `test_an_engine_that_nobody_has_calibrated_is_judged_by_its_quickest_stream` has a quick engine and a slow one. To time a stream in each examination would also cover a fresh engine, but one timing that is taken as it starts, beside unknown other clients, could refuse sound requests.
+
+A model that tested that paused an engine during its first stream, and sound requests were then refused, since the figure was a mean and nothing renewed it. It is now the median gap of a run, and lapses five minutes after the last run. `test_it_is_not_judged_by_a_moment_of_slowness` has both cases.

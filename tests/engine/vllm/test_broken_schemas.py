@@ -73,6 +73,7 @@ CASES = {
         "`dependencies`",
     ),
     "a class of letters": (formatted({"pattern": r"^\p{Lu}$"}), [said('"é"')], "`pattern`"),
+    "a letter that is no word's in ASCII": (formatted({"pattern": r"^\W$"}), [said('"é"')], None),
     "decimal steps": (formatted({"multipleOf": 0.01}), [said("0.07")], None),
     **{f"a deep tree of {keyword}": (tree(keyword), [nested(9)], None) for keyword in ("anyOf", "oneOf")},
     "a bad leaf of it": (tree("anyOf"), [nested(10)], "`anyOf`"),

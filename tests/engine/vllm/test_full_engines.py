@@ -170,6 +170,23 @@ def test_an_engine_that_nobody_has_calibrated_is_judged_by_its_quickest_stream(t
     assert World(0, replace(fleet, regions=(region,))).run(story) == ending
 
 
+@pytest.mark.parametrize(("token_s", "later_s"), [(0.001, 8), (0.2, 310)], ids=["one pause", "a slow spell"])
+def test_it_is_not_judged_by_a_moment_of_slowness(token_s, later_s):
+    async def story(world):
+        engine = await leave_one_engine(world, slots=9)
+        engine.token_s, first = token_s, ask(world, 60, streams=True)
+        while engine.made_tokens < 10:
+            await asyncio.sleep(0.0005)
+        engine.steps_again_s = time.monotonic() + 3
+        await first
+        engine.token_s = 0.001
+        return (await ask(world, 3000, streams=True, after_s=later_s, min_tokens=3000))[0]
+
+    fleet = fleet_of_engines(replace(PROFILE, decode_d_ms=Profile().decode_d_ms))
+    region = replace(fleet.regions[0], decode_pods=1, engines=fleet.regions[0].engines[:1])
+    assert World(0, replace(fleet, regions=(region,))).run(story) == 3000
+
+
 CRAWLING = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="It cannot be told from one that crawls."
 )

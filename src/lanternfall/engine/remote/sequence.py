@@ -10,6 +10,7 @@ from array import array
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from math import inf
+from statistics import median
 
 from msgspec.structs import replace
 
@@ -44,6 +45,9 @@ from lanternfall.protocol.tokens import (
 
 _RUN_BYTES = ROW_TOKENS * TOKEN_BYTES
 _CRAWLING_S, _CRAWLING_SLOWDOWN = 1.0, 3
+_TIMING_LASTS_S = (
+    300.0  # The engine may have been slow just then, and a refused request never times it again.
+)
 _RUN_STEPS, _NEWSWORTHY = 32, 0.9  # Every scheduler hears of each new quickest step.
 
 News = CacheHit | Recomputed | Working | PassthroughDeltas
@@ -366,7 +370,8 @@ class StepCounter:
         self.quickest_step_s = (
             0.0  # Over a run of one stream's tokens, while it had no other. 0 until it has had one.
         )
-        self._run = now_s, 0.0  # When the present run began, and the count then.
+        self._gaps_s: list[float] = []  # Of the present run. A pause or a prefill does not move their median.
+        self._token_s = self._timed_s = now_s
 
     def steps(self, now_s: float) -> float:
         if not self._streams:
@@ -383,23 +388,23 @@ class StepCounter:
     def add_streams(self, streams: int, now_s: float) -> None:
         self.steps(now_s)
         self._streams += streams
-        self._run = now_s, self._steps
+        self._gaps_s, self._token_s = [], now_s
 
     def note_tokens(self, tokens: int, now_s: float) -> None:
         self._steps += tokens / self._streams
         self._risen_s = self._at_s
-        began_s, began_steps = self._run
-        if (
-            self._streams == 1
-            and not self._scraped_step_s
-            and (steps := self._steps - began_steps) >= _RUN_STEPS
-        ):
-            self._run, step_s = (now_s, self._steps), max((now_s - began_s) / steps, 1e-6)
+        if self._streams == 1 and tokens and not self._scraped_step_s:
+            self._gaps_s += [(now_s - self._token_s) / tokens] * min(tokens, _RUN_STEPS // 4)
+        self._token_s = now_s
+        if len(self._gaps_s) >= _RUN_STEPS:
+            step_s, self._gaps_s, self._timed_s = max(median(self._gaps_s), 1e-6), [], now_s
             if not self.quickest_step_s or step_s < _NEWSWORTHY * self.quickest_step_s:
                 self.quickest_step_s = step_s
 
     def note_stats(self, stats: Stats, now_s: float, *, has_unstreamed: bool) -> None:
         """An unstreamed reply shows no step, so only the engine's own counts give its pace."""
+        if now_s > self._timed_s + _TIMING_LASTS_S:
+            self.quickest_step_s = 0.0
         (then_s, then), self._scraped = self._scraped, (now_s, stats if has_unstreamed else Stats())
         running, self._scraped_step_s = min(then.running or 0, stats.running or 0), 0.0
         if has_unstreamed and then.made_tokens is not None and stats.made_tokens is not None:

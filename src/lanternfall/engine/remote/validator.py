@@ -34,8 +34,8 @@ def _number(digits: str) -> Decimal | int:
 
 
 def _pattern(_: Any, pattern: str, value: Any, __: Any) -> Iterator[ValidationError]:
-    r"""Python's own patterns lack classes such as `\p{L}`."""
-    if isinstance(value, str) and not regex.search(pattern, value):
+    r"""Python's own patterns lack classes such as `\p{L}`. Backends differ on whether `\w` is only ASCII."""
+    if isinstance(value, str) and not any(regex.search(pattern, value, each) for each in (0, regex.ASCII)):
         yield ValidationError("")
 
 
