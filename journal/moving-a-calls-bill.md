@@ -43,4 +43,6 @@ A run on many machines showed one more. At 6,250 requests/s in a partition, more
 
 **What is left.** While 0.4.0 serves an export, that has no corrections. What it settled before its last 20,000 entries keeps the bills that it gave. To read further back would hold up the new settler's start: at full load those entries are 20 s of the log.
 
+**A seed that the checker misread.** In seed 300500566 a try's first connection completed 40 tokens in a cut-off region, after its client had resumed elsewhere as latest with one. That ending was never written, and the last resume failed. So the try was unfinished, and the call's other try, with 37 tokens, was rightly billed. But its status was `unknown` for another reason, and the checker took any such timeline with a completion and a failure for a disputed completion. It now holds a waived try whose ending nobody was sent to the rule of the longest.
+
 **Tests.** `test_a_call_ends_with_the_bill_of_its_best_try_in_whatever_order_they_are_heard_of` in `tests/records/test_bills.py`. `tests/records/test_corrections.py` has their storage. The campaign adds the corrections, and requires one bill, for the right try.

@@ -142,8 +142,18 @@ def judge(
     return [f"billed: {problem}\n{purchase.account}" for problem in problems]
 
 
+def _completed(purchase: Purchase, tries: list[Answer]) -> list[Answer]:
+    """A timeline may show a completion that was left unsent. Its try is then held to the rule of the longest."""
+
+    def is_left(final: Answer) -> bool:
+        has_ending = purchase.deliveries.get(final["id"], Delivery()).has_ending
+        return bool(is_disputed(final) and final.get("waived") and purchase.may_branch and not has_ending)
+
+    return [final for final in tries if is_billed_as_completed(final) and not is_left(final)]
+
+
 def _one_bill(purchase: Purchase, tries: list[Answer]) -> Iterator[str]:
-    completed = [final for final in tries if is_billed_as_completed(final)]
+    completed = _completed(purchase, tries)
     billed = [final["id"] for final in completed if not final.get("waived")]
     if len(billed) != min(len(completed), 1):
         yield f"of {len(completed)} completed tries of one call, these are billed: {billed}"
@@ -205,7 +215,7 @@ def _right_try(purchase: Purchase, tries: list[Answer], corrections: Collection[
         yield f"with the corrections, these tries of one call are billed: {names}"
     if any(final.get("waived") and not _completions_s(final) for final in billed):
         yield f"a correction bills a try that did not complete: {names}"
-    if completed := [final for final in tries if is_billed_as_completed(final)]:
+    if completed := _completed(purchase, tries):
         unproven = [final for final in completed if final.get("waived") and final.get("usage_in_doubt")]
         proven = [final for final in completed if final not in unproven]
         if any(final in unproven for final in billed) and not all(final.get("waived") for final in proven):
