@@ -13,4 +13,6 @@ We infer the rest from the store's slow reads: verdicts waited, pages left memor
 
 **Cost.** In that fleet a scheduler's quota is 7 to 13% smaller, and KV cache has under 2% less of a link.
 
+**What failed.** At first those steps also raised a link's minimum, so a fleet file within 3% of it was refused. A model that tested the change found that. A region whose schedulers take half of a link now gets none of them.
+
 **Wrong guess:** that the settlers' CPU was the limit. They were at 90 to 98% of a core, but had read the log to within 16 s of its end.

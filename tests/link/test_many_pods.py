@@ -41,6 +41,14 @@ def test_480_racks_have_room_on_their_links_for_the_records_of_25000_requests_a_
         assert quotas.leased_bytes_per_s > 0.8 * fleet.links[0].reserved_bytes_per_s
 
 
+@pytest.mark.parametrize("schedulers", [60, 138, 200])
+def test_the_quotas_for_many_schedulers_never_make_a_link_too_narrow(schedulers):
+    fleet = two_regions(4, reserved_gbps=4, schedulers=schedulers)
+    assert all(
+        LinkQuotas(fleet, link).min_reserved_bytes_per_s <= link.reserved_bytes_per_s for link in fleet.links
+    )
+
+
 def test_the_pods_keep_to_their_part_together_and_their_largest_messages_arrive():
     cluster = VirtualCluster(ClusterConfig(CROWDED, b"", STAND_IN_ALPHABET), 0)
     heard = []

@@ -66,7 +66,9 @@ def senders_in(fleet: Fleet, name: str) -> dict[str, int]:
     region = fleet.region_named[name]
     narrowest = min((link.reserved_bytes_per_s for link in fleet.links if link.source == name), default=0)
     schedulers = sum(each.schedulers for each in fleet.regions)
-    needed = max(region.quota_pods // _CELL_QUOTA_PODS, schedulers // _SCHEDULERS_PER_STEP)
+    prompts_bytes = (region.schedulers + region.guests) * _KINDS["scheduler"].largest_message_bytes
+    has_room = _MIN_MESSAGES * prompts_bytes < narrowest * _MAX_MINIMUM_FRACTION
+    needed = max(region.quota_pods // _CELL_QUOTA_PODS, has_room * schedulers // _SCHEDULERS_PER_STEP)
     steps = min(needed, int(narrowest // _STEP_BYTES_PER_S), _MAX_STEPS)
     return {
         "scheduler": region.schedulers,
