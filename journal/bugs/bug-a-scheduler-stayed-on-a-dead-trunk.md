@@ -13,3 +13,5 @@
 **Test.** `test_the_loss_of_both_trunks_soon_after_a_links_stall_is_a_short_pause` and the next test, in `tests/link/test_trunks.py`. One case is expected to fail: if the pod and the schedulers that it asks all freeze silently, the next probe comes 10 s later.
 
 **Cost, and what failed.** While a relay is down, the trunks are probed every second. Probing three pods in turn opened 12 connections on a collapsed link, where the bound is 4.
+
+Asking the three pods that spoke last at once passes that case too, and opened 12 connections in 14 s and 15 in 30 s, against 4 and 5. Until some node answers, those freezes look just like a collapsed link, so each further node that is asked is a further dial on one.

@@ -224,13 +224,8 @@ def test_a_pod_that_freezes_with_both_far_relays_does_not_hide_the_direct_path(s
         ("kill", [FAR]),
         ("freeze", [FAR]),
         ("kill", [FAR, STANDBY[1]]),
-        pytest.param(
-            "freeze",
-            [FAR, STANDBY[1]],
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="The direct path is found after a claim's wait."
-            ),
-        ),
+        ("freeze", [FAR, STANDBY[1]]),
+        ("freeze", [NEAR, STANDBY[0]]),
     ],
 )
 def test_a_claim_comes_once_and_at_once_though_relays_of_an_idle_trunk_have_failed(fault, relays):
@@ -241,6 +236,17 @@ def test_a_claim_comes_once_and_at_once_though_relays_of_an_idle_trunk_have_fail
     for until_s in 3.25, 10:
         cluster.clock.run_until(until_s)
         assert received == [claim]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="On a full link, each would be one more dial.")
+def test_so_do_further_claims_while_both_trunks_are_frozen():
+    cluster, received = bare_cluster(fleet_of(rtt_ms=80))
+    for name in FAR, STANDBY[1]:
+        cluster.hosts[name].pause()
+    for n in range(2):
+        cluster.hosts[CALLER].send(f"a-pod-{n}", Attach(n, "request", 0, claim=True))
+    cluster.clock.run_until(3.25)
+    assert len(received) == 2
 
 
 def test_a_scheduler_goes_back_to_a_trunk_whose_dead_relay_answers_again():

@@ -258,7 +258,13 @@ class SchedulerEnd(TrunkEnd):
         if isinstance(message, serving.Attach) and message.claim:  # The scheduler that failed may be a relay.
             for path in chooser.other_trunks():
                 self._post(peer.pacer, path, envelope)
+            self._io.call_at(now_s + chooser.answer_s, self._claim_directly, peer, envelope, now_s)
         return True
+
+    def _claim_directly(self, peer: _Peer, claim: Envelope, sent_s: float) -> None:
+        """A pod does not wait for a claim as long as it takes to leave both trunks."""
+        if self.choosers[peer.region].allow_direct_claim(sent_s, self._io.now_s()):
+            self._post(peer.pacer, DIRECT, claim)
 
     def on_peer_down(self, name: str) -> None:
         self._relay.on_peer_down(name)
@@ -335,6 +341,7 @@ class SchedulerEnd(TrunkEnd):
         region, now_s = self._node.region_of(path[1] if path else envelope.sender), self._io.now_s()
         if (chooser := self.choosers.get(region)) is None:
             return
+        chooser.heard_any_s = now_s
         if envelope.number:
             if (peer := self._peer(envelope.sender, region)).is_new(envelope):
                 if not peer.is_direct:

@@ -10,7 +10,7 @@ from collections.abc import Callable, Collection
 from math import inf
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.link.trunk.relay import DIRECT, Path
+from lanternfall.link.trunk.relay import DIRECT, SPACING_S, Path
 from lanternfall.protocol.cells import schedulers_by_cell
 from lanternfall.protocol.node import Member
 
@@ -50,9 +50,11 @@ class PathChooser:
         """`on_change` is told for how long the old path may have been losing messages."""
         self._down_s: dict[str, float] = {}  # By relay, until it answers a later probe.
         self.path = DIRECT
+        self.answer_s = rtt_s + 3 * SPACING_S  # A sound trunk brings an answer within this.
+        self.heard_any_s = -inf  # By any path.
         self._trunks: list[Path] = []
         self._rtt_s, self._probe, self._on_change = rtt_s, probe, on_change
-        self._used_s = self._message_s = self._heard_s = -inf
+        self._used_s = self._message_s = self._heard_s = self._claimed_s = -inf
         self._probed_s = self._tried_others_s = self._probed_all_s = self._failed_s = self._dialled_s = -inf
         self._unanswered_s = inf  # When the first probe since it last heard anything was sent.
 
@@ -70,6 +72,13 @@ class PathChooser:
     def other_trunks(self) -> list[Path]:
         """Returns those with no relay that is known to be down."""
         return [path for path in self._trunks if path != self.path and self._down_s.keys().isdisjoint(path)]
+
+    def allow_direct_claim(self, since_s: float, now_s: float) -> bool:
+        """Allows one now and then, if no path has answered since that time. A full link is as silent."""
+        if self.heard_any_s >= since_s or now_s - max(self._dialled_s, self._claimed_s) < _STAY_S:
+            return False
+        self._claimed_s = now_s
+        return True
 
     def note_sent(self, now_s: float) -> None:
         if now_s - self._used_s > IN_USE_S:
