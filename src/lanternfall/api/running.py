@@ -111,6 +111,11 @@ class RunningLegs:
                     self._missed_s = self._io.now_s()
             await asyncio.sleep(_CALL_AGAIN_S * self._io.rng.random())
 
+    async def until_forgotten(self, arrived_s: float) -> None:
+        """Returns once no roll call about a request of that time can be complete."""
+        while self._may_know(arrived_s) and len(self._schedulers) <= _MAX_CALLED:
+            await asyncio.sleep(_CALL_AGAIN_S)
+
     def _may_know(self, arrived_s: float) -> bool:
         return arrived_s > self._knows_since_s + _CLOCK_SLACK_S
 

@@ -18,7 +18,7 @@ from lanternfall.records.facts import Fact, RequestRef, decode_facts
 from lanternfall.records.horizons import is_whole
 from lanternfall.records.interfaces import Clock, MarkSource
 from lanternfall.records.log import Entry, Kind, partition_of
-from lanternfall.records.marking import CLOCK_ERROR_MS
+from lanternfall.records.marking import CLOCK_ERROR_MS, MARK_EVERY_S
 from lanternfall.records.marks import FOREVER_MS, NO_TRIO, Coverage, Mark, decode_mark, recorders_of
 from lanternfall.records.reading import PageCache
 from lanternfall.records.retirements import Retirement, retirements_in
@@ -147,6 +147,16 @@ class Views:
             if view.is_complete or (is_enough and view.facts and is_enough(view.facts)):
                 return view.facts
             await asyncio.sleep(_RETRY_S)
+
+    async def until_lost(self, request: RequestRef) -> None:
+        """Returns once no view of it can ever be complete, since the marks have a lasting gap in its life."""
+        while True:
+            await asyncio.sleep(MARK_EVERY_S)
+            with suppress(StoreAway):
+                coverage = await self._source.coverage(partition_of(request.page))
+                ends_ms = [end_ms for _, end_ms in coverage.gaps() if end_ms >= request.arrived_ms]
+                if coverage.has_lasting_gap(request.arrived_ms, min([request.deadline_ms, *ends_ms])):
+                    return
 
     def close(self) -> None:
         for task in self._tasks:

@@ -37,8 +37,9 @@ def test_only_a_client_that_counts_its_tries_may_go_back_behind_its_latest_event
     assert run_in_virtual_time(0, story) == (ending, [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The marks have a gap: `excuses.is_in_a_gap`.")
-def test_a_checked_resume_completes_after_two_recorders_lost_their_disks():
+def test_a_checked_resume_is_soon_refused_after_two_recorders_lost_their_disks():
+    """They may have had another resume, with other tokens."""
+
     async def story(world):
         client, (one, *others) = long_client(world), world.schedulers
         await read_from(client, one, None, 6 * TOKEN_S)
@@ -46,14 +47,14 @@ def test_a_checked_resume_completes_after_two_recorders_lost_their_disks():
             world.kill(name)
             world.wipe(name)
         await asyncio.gather(*map(world.restart, others))
-        await read_from(client, one, -1, 120, is_latest=False)
+        await read_from(client, one, -1, 15, is_latest=False)
         return client.ending
 
-    assert run_in_virtual_time(0, story) == "completed"
+    assert run_in_virtual_time(0, story) == "resume_mismatch"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="After 28 s it becomes a checked resume.")
-def test_so_does_a_latest_resume_that_could_not_be_saved_for_long():
+def test_a_latest_resume_that_could_not_be_saved_for_long_completes_even_then():
     """The campaign has no excuse for this, and fails on it with seed 263000079."""
 
     async def story(world):

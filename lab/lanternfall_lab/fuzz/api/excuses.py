@@ -32,6 +32,8 @@ def may_mismatch(client: Client) -> bool:
         return False
     if client.lied_at is not None or client.id in client.world.witness.unkept:
         return True
+    if is_checked(client.connections[-1]) and is_in_a_gap(client):
+        return True
     if was_overtaken(client) and _was_touched(client):
         return True
     can_go_on = not (client.dialect or client.body.keys() & {"seed", "temperature", "logprobs"})

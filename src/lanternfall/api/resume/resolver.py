@@ -249,7 +249,14 @@ class Resolver:
     async def _serve_checked(self) -> ApiError:
         """Returns only if the resume has failed."""
         await self._open()
-        return await self._follow_records(await self._complete_view())
+        if (facts := await _first_of(self._complete_view(), self._until_lost())) is None:
+            return errors.MISMATCH if self._stream.parsed.says_latest else _UNKNOWN_EXTENT
+        return await self._follow_records(facts)
+
+    async def _until_lost(self) -> None:
+        """Returns once neither the records nor a roll call can ever show all of the request's connections."""
+        await self._services.records.views.until_lost(self._token.signed_id)
+        await self._running.until_forgotten(self._first_arrived_s)
 
     async def _follow_records(self, facts: list[Fact]) -> ApiError:
         stream, patient_until_s = self._stream, time.monotonic() + _AWAIT_ENDS_S
