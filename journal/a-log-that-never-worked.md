@@ -19,6 +19,7 @@ Two things then made the traffic. Every refused resume was sent again twice a se
 | End a resume with an error after 30 s | It breaks the promise that a fault costs only time |
 | Have settlers wait for every trio of the fleet file | A trio that is never started would hold up every verdict |
 | Name the unlisted trio in the request's event ids and facts, and have its settler wait for that trio | It would serve everyone. But an older settler ignores the name, and a recorder's first mark could no longer say that no earlier run took a resume. Not built |
+| Let a trio take resumes while none of its three knows of a mark | Built, and a new fleet then saved resumes. But let the store first work for a fourth scheduler, while the trio is cut off. That scheduler marks the time, and the log then covered a saved resume that it lacked, which is a wrong verdict |
 | Have an unlisted recorder refuse all facts | Endings that were already accepted would hang instead |
 | Accept nothing until a resume can be saved | Built first. It stopped plain calls that a new fleet used to serve without its store, and a live test caught that |
 | Accept no resumable request until then | Built next, with a stamp on an empty batch as its probe, and removed. Our client always asks to be resumable, so a store that took over 5 s to start made a fleet refuse all of its work, to spare the few streams that would break |

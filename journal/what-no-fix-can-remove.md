@@ -48,7 +48,7 @@ that run looks the same as one in which no verdict was made. Any answer of its o
 
 ## Arguments that failed
 
-Each of these is now among [the known issues](../docs/known-issues.md), with a test that is expected to fail.
+Each of these was moved to [the known issues](../docs/known-issues.md), with a test that is expected to fail.
 
 | Former limit | What its argument overlooked |
 |---|---|

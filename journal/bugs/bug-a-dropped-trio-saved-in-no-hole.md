@@ -13,4 +13,4 @@ So they did after `recorders --remove`, and if a closed pod came back beside one
 
 **Cost.** Gates that are removed by signals with no notice leave a hole until `--stopped`. If a closed recorder restarts without the store, a second fails, and no other trio is in reach, new requests get `503`.
 
-**What is left.** A trio that the log has never listed also saves requests, and nothing can wait for it.
+[A trio that the log had never listed](bug-an-unlisted-trio-saved-in-no-hole.md) had the same fault.

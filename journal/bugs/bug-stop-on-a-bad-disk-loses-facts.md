@@ -1,6 +1,6 @@
 # An orderly stop on a full or stalled disk lost facts
 
-**Status:** fixed if anything heals before the process is killed
+**Status:** fixed
 
 **Found by:** the campaign through the API, at seeds 210000467 and 210000479
 
@@ -14,6 +14,12 @@
 
 **Cost.** Such a stop lasts until something heals.
 
-## The exact conditions of the limit
+## If it is killed
 
-**A scheduler that is killed while it is cut off and its disk is full or stalled loses its last facts.** An orderly stop waits for either to heal. Its requests are then billed as after a crash. *Why:* Nothing can take a byte from it.
+That was first filed as a limit, since nothing could take a byte from such a scheduler. But shared memory can, as it takes [withdrawals](../withdrawing-after-a-crash.md).
+
+A batch that nobody has taken in 0.75 s is now copied there. The next run on that machine saves those facts, before its start mark lets settlers give up on them.
+They are packed into at most 1,024 slots, or about 25 MB, so that three quarters of the slots stay free for withdrawals. A scheduler takes no new work after 2 s of this, so that is seldom reached.
+A completion that is not yet saved is left out, since its ending was not written and its withdrawal stands by.
+
+The tests are in `tests/records/test_next_run.py`. A batch that is saved in time costs nothing more. The facts are still lost with the machine, or with a container's `/dev/shm`.

@@ -19,6 +19,9 @@ gap ran on for about 12 s, because a mark that was on its way to the old store l
 
 To name the store in each mark would tell them apart, but the log already does. A recorder makes each mark after the last was answered, so its second after the gap is new. That one now ends the gap 3 s after its own time, which allows for the time by which marks trail. The test is the last in `tests/records/test_lost_legs.py`.
 
+With every node started at once, as a restore requires, the gap ends 3.0 s after that start in virtual time. To shorten it for runs that began before the restore too, we let their second marks end it.
+That cut 7 s, and is unsafe: a recorder with a backlog marks far behind the time, so its marks do not bound what the lost store had taken.
+
 ## The exact conditions of the limit
 
 **If two recorders of a trio lose their disks, or the store is restored, unfinished resumable requests of that time become `unknown`.** They have `usage_in_doubt`, and can be billed for too little. Put recorders on separate disks, and wait 15 s after a restore. *Why:* A hang-up and a lost resume then leave the same log.

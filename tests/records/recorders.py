@@ -46,6 +46,7 @@ class Fleet:
         self.store = MemoryStore()
         self.limits = limits or SpoolLimits()
         self.platters = defaultdict(lambda: defaultdict(Platter))  # By node, and then by trio.
+        self.slots = {}  # Of each node's last run.
         self.wall_errors_s = defaultdict(float)
         self.hosts = {}
         self.records = {}
@@ -79,8 +80,9 @@ class Fleet:
         host.node.on_members(members | {name: me})
         trip = partial(self._trip, host)
         platters = self.platters[name]
+        self.slots[name] = MemorySlots(None if name in self.old_twins else self.slots.get(name))
         self.records[name] = host.enter(
-            partial(Records, slots=MemorySlots()),
+            partial(Records, slots=self.slots[name]),
             host.node,
             MemoryLog(self.store, trip),
             MemoryTable(self.store, trip),

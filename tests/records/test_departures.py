@@ -1,6 +1,7 @@
 """Verdicts go on, and no fact is lost, when a node leaves for good."""
 
 import asyncio
+from contextlib import closing
 from math import inf
 
 import pytest
@@ -13,7 +14,7 @@ from lanternfall.records.roster import listed_trios
 from lanternfall.records.trios import planned_trios
 from lanternfall.runtime.store import StoreAway
 from lanternfall_lab.emulation.memory_log import MemoryLog
-from tests.records.recorders import FIRST, LAPTOP, OLD_TWIN, SECOND, STORE, Fleet, one_region, running
+from tests.records.recorders import FIRST, HOME, LAPTOP, OLD_TWIN, SECOND, STORE, Fleet, one_region, running
 
 SMALL = replace(
     LAPTOP,
@@ -58,7 +59,7 @@ def test_a_crash_after_a_recorders_pod_was_drained_leaves_no_gap():
 def test_nor_does_one_after_the_first_of_two_such_pods_was():
     with running(one_region(1, 0)) as rig:
         since_ms, (_, first, second) = rig.now_ms(), planned_trios(rig.fleet)[0].recorders
-        stop(rig, first)
+        stop(rig, first, is_by_operator=True)
         rig.wait(5.0)
         rig.kill(second)
         rig.start(second)
@@ -79,18 +80,18 @@ def test_a_pod_that_returns_on_an_old_disk_saves_no_resume_until_the_log_lists_i
         assert not rig.save(SCHEDULER, rig.fact(rig.request(allowed_ms=3000), leg=5, rank=1))
 
 
-@pytest.mark.parametrize("how", ["killed", "stopped", "stopped with the store"])
+@pytest.mark.parametrize("how", ["killed", "stopped", "drained with the store"])
 def test_pods_that_restart_without_the_store_save_resumes(how):
     with running(one_region(1, 0)) as rig:
         pods = planned_trios(rig.fleet)[0].recorders[1:]
-        rig.cut_off = set() if how == "stopped with the store" else {STORE}
-        rig.kill(*pods) if how == "killed" else stop(rig, *pods)
+        rig.cut_off = set() if how == "drained with the store" else {STORE}
+        rig.kill(*pods) if how == "killed" else stop(rig, *pods, is_by_operator=how != "stopped")
         rig.cut_off = {STORE}
         for name in pods:
             rig.start(name)
         rig.wait(3.0)
         assert rig.save(FIRST, rig.fact(rig.request(allowed_ms=3000), leg=5, rank=1))
-        assert rig.records[pods[0]].recorder.is_caught_up == (how != "stopped with the store")
+        assert rig.records[pods[0]].recorder.is_caught_up == (how != "drained with the store")
 
 
 @pytest.mark.parametrize("gone", [(SCHEDULER, POD), (POD, GATE), (SCHEDULER, GATE)], ids="+".join)
@@ -179,7 +180,6 @@ def test_no_export_hides_what_a_dropped_trio_saves_on_the_old_fleet_file(how):
         assert held_s == inf or not is_left_out_unsaid(rig, end)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The log has never heard of that trio.")
 def test_nor_what_a_new_trio_saves_before_it_first_reaches_the_store():
     with running() as rig:
         rig.fleet = WITH_GATES
@@ -188,6 +188,56 @@ def test_nor_what_a_new_trio_saves_before_it_first_reaches_the_store():
         for name in sorted(rig.cut_off):
             rig.start(name)
         rig.wait(5.0)
+        held_s = rig.end(FIRST, end := rig.fact(rig.request(), ending="completed"))
+        assert held_s == inf or not is_left_out_unsaid(rig, end)
+
+
+def test_nor_what_a_new_region_saves_on_new_disks():
+    with closing(Fleet()) as rig:
+        rig.cut_off = home = {name for name, (_, region) in rig.nodes.items() if region == HOME}
+        rig.start_all()
+        rig.wait(10.0)
+        assert rig.end(FIRST, rig.fact(rig.request(), ending="completed")) == inf
+        rig.cut_off = set()
+        rig.wait(15.0)
+        rig.cut_off = home
+        assert rig.end(FIRST, rig.fact(rig.request(), ending="completed")) < inf
+
+
+@pytest.mark.parametrize("has_run", [False, True])
+def test_an_unlisted_trio_of_one_region_counts_only_for_a_scheduler_that_never_reached_the_store(has_run):
+    with running(one_region(1, 0)) as rig:
+        rig.kill()
+        if not has_run:
+            rig.platters.clear()
+        rig.fleet, rig.cut_off = one_region(3, 0), {STORE}
+        rig.start_all()
+        rig.wait(5.0)
+        assert (rig.end(FIRST, rig.fact(rig.request(), ending="completed")) == inf) == has_run
+
+
+def test_nor_what_a_region_saves_that_was_cut_off_before_its_fleets_store_first_worked():
+    with closing(Fleet()) as rig:
+        rig.cut_off = {STORE}
+        rig.start_all()
+        rig.wait(5.0)
+        assert rig.end(FIRST, rig.fact(rig.request(), ending="completed")) < inf
+        rig.cut_off = {name for name, (_, region) in rig.nodes.items() if region == HOME}
+        rig.wait(10.0)
+        held_s = rig.end(FIRST, end := rig.fact(rig.request(), ending="completed"))
+        assert held_s == inf or not is_left_out_unsaid(rig, end)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="To those nodes it is a new fleet with no store."
+)
+def test_nor_what_two_new_regions_save_that_are_cut_off_together():
+    with closing(Fleet()) as rig:
+        rig.cut_off, last = {STORE}, LAPTOP.regions[-1].name
+        rig.start_all()
+        rig.wait(5.0)
+        rig.cut_off = {name for name, (_, region) in rig.nodes.items() if region != last}
+        rig.wait(10.0)
         held_s = rig.end(FIRST, end := rig.fact(rig.request(), ending="completed"))
         assert held_s == inf or not is_left_out_unsaid(rig, end)
 
@@ -444,6 +494,18 @@ def test_a_recorder_that_restarts_without_the_store_saves_resumes_with_one_peer(
         rig.wait(3.0)
         rig.kill(GATE)
         assert rig.save(SCHEDULER, rig.fact(rig.request(allowed_ms=3000), leg=5, rank=1))
+
+
+def test_so_does_a_pod_that_no_controller_rents():
+    with running(one_region(1, 0)) as rig:
+        _, restarted, dead = planned_trios(rig.fleet)[0].recorders
+        stop(rig, restarted)
+        rig.cut_off = {STORE}
+        rig.start(restarted)
+        rig.wait(3.0)
+        rig.kill(dead)
+        assert rig.end(FIRST, rig.fact(rig.request(), ending="completed")) < inf
+        assert rig.save(FIRST, rig.fact(rig.request(allowed_ms=3000), leg=5, rank=1))
 
 
 def test_a_pod_that_leaves_while_another_recorder_restarts_closes():

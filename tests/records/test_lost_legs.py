@@ -207,15 +207,21 @@ async def test_a_restore_from_before_a_node_was_removed_does_not_wait_for_that_n
     assert [each.is_in_doubt for each in rig.verdicts().values()] == [True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The restart seems older than the lost leg.")
-async def test_a_lost_leg_settles_at_its_deadline_though_the_clock_went_back_at_the_restart():
+@pytest.mark.parametrize(("follows", "is_settled"), [((6, 7), True), ((6,), False)])
+async def test_a_lost_leg_settles_at_its_deadline_though_the_clock_went_back_at_the_restart(
+    follows, is_settled
+):
+    """A run that the new one's disk does not name may be on another machine, and still serve."""
     rig = Rig()
     await rig.start("scheduler-0", NOON_MS - 60_000)
-    await rig.ship(opened(REF))
-    await rig.start("scheduler-0", NOON_MS - 3000)
+    await rig.ship(opened(REF, incarnation=7))
+    await Shipper(rig.log).mark(start_mark("scheduler-0", NOON_MS - 3000, 8, follows))
+    await rig.mark(DEADLINE_MS - 1)
+    await rig.settle()
+    assert not rig.verdicts()
     await rig.mark(DEADLINE_MS + 60_000)
     await rig.settle()
-    assert REF.id in rig.verdicts()
+    assert (REF.id in rig.verdicts()) == is_settled
 
 
 async def test_a_receipt_that_nothing_could_save_counts_if_it_comes_just_after_the_outage():

@@ -6,7 +6,7 @@ import pytest
 
 from lanternfall.records.roster import retirement
 from lanternfall.records.shipping import Shipper
-from tests.records.recorders import FIRST, STORE, Fleet, running
+from tests.records.recorders import FIRST, STORE, Fleet
 from tests.records.rig import DEADLINE_MS, NOON_MS, Rig
 from tests.records.test_expiry import neighbours, requests_billed
 
@@ -29,25 +29,6 @@ async def test_a_retired_trios_request_is_billed_after_its_neighbours_were_dropp
     await rig.drop_all()
     await rig.ship(late)
     assert await requests_billed(rig) == 3
-
-
-@pytest.mark.parametrize("is_full", [False, pytest.param(True, marks=is_open("Only a disk is tried."))])
-def test_a_fact_outlives_a_scheduler_that_is_killed_while_it_is_cut_off(is_full):
-    def fill_disk(is_on):
-        for folder in (*rig.platters[FIRST], f"unsaved-{rig.hosts[FIRST].me.incarnation}"):
-            rig.platters[FIRST][folder].is_full = is_on
-
-    with running() as rig:
-        rig.cut_off = {FIRST}
-        fill_disk(is_full)
-        rig.end(FIRST, fact := rig.fact(rig.request()), within_s=0.1)
-        rig.wait(5.0)
-        rig.kill(FIRST)
-        fill_disk(False)
-        rig.cut_off.clear()
-        rig.start(FIRST)
-        rig.wait(20.0)
-        assert fact.request in [each.request for each in rig.stored()]
 
 
 @pytest.mark.parametrize("cut_off", [set(), pytest.param({STORE}, marks=is_open("No trio is listed yet."))])

@@ -15,6 +15,7 @@ from lanternfall.protocol.records import FactsSaved, SaveFacts
 from lanternfall.records import writer
 from lanternfall.records.marking import MARK_FILE
 from lanternfall.records.roster import listed_trios, retire
+from lanternfall.records.runs import RUNS_FOLDER
 from lanternfall.records.shipping import Shipper
 from lanternfall.records.spool import SpoolLimits
 from lanternfall.records.trios import planned_trios
@@ -332,7 +333,7 @@ def test_what_nothing_took_before_a_scheduler_stopped_is_shipped_at_its_next_sta
     rig.start("guest")
     rig.wait(1.0)
     assert sorted(rig.stored(), key=ends.index) == ends
-    assert not any(platter.files for platter in rig.platters["guest"].values())
+    assert [folder for folder, platter in rig.platters["guest"].items() if platter.files] == [RUNS_FOLDER]
 
 
 def test_a_view_has_a_fact_that_is_not_shipped_yet(rig):

@@ -36,6 +36,7 @@ class FactsSaved(Message, tag="FactsSaved"):
     batches: list[Id]
     runs: tuple[Amount, ...]  # As in `RecorderBeat`. The word of a run that has been replaced does not count.
     is_overloaded: bool = False  # The store answers it, but it has more to ship than its quota has let it.
+    is_unlisted: bool = False  # It knows of no mark of its trio in the log.
 
 
 class FactsRefused(Message, tag="FactsRefused"):

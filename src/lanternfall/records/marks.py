@@ -61,6 +61,9 @@ class Mark(Struct, frozen=True, array_like=True, gc=False, tag=1):
     incarnation: int = 0  # Only in a scheduler's start mark.
     has_stopped: bool = False  # Its run has stopped in order, and shipped all.
     is_open_ended: bool = False  # A retirement by a release that can also say when its trio has stopped.
+    follows: tuple[
+        int, ...
+    ] = ()  # In a start mark: the incarnations of earlier runs that are known to have ended.
 
     @property
     def key(self) -> tuple[str, str, int]:
@@ -71,9 +74,13 @@ def run_name(scheduler: str, incarnation: int) -> str:
     return f"{scheduler}/{incarnation}"
 
 
-def start_mark(scheduler: str, started_ms: int, incarnation: int = 0) -> Mark:
+def end_name(scheduler: str, incarnation: int) -> str:
+    return f"{run_name(scheduler, incarnation)}/ended"
+
+
+def start_mark(scheduler: str, started_ms: int, incarnation: int = 0, follows: tuple[int, ...] = ()) -> Mark:
     """Returns a scheduler's word that it started then. It vouches for no trio, and tells no time."""
-    return Mark(NO_TRIO, scheduler, started_ms, 0, 0, 0, incarnation=incarnation)
+    return Mark(NO_TRIO, scheduler, started_ms, 0, 0, 0, incarnation=incarnation, follows=follows)
 
 
 def removal_mark(trio: str, at_ms: int) -> Mark:
@@ -103,7 +110,8 @@ class Coverage:
         self._voids: list[Gap] = []
         self._newest_ms = 0
         self._heard_in_void: set[tuple[str, str, int]] = set()  # The runs that have marked since.
-        self.starts_ms: dict[str, int] = {}  # When each scheduler last started, and each `run_name` did.
+        # When each scheduler last started, each `run_name` did, and a run that follows each `end_name` did.
+        self.starts_ms: dict[str, int] = {}
         self._runs: dict[str, dict[tuple[str, str, int], Mark]] = {}
         self._gaps: dict[str, list[Gap]] = {}  # Worked out on demand, for each trio.
         for mark in marks:
@@ -123,6 +131,10 @@ class Coverage:
     def newest_ms(self) -> int:
         """How far the furthest open mark has got, or 0. The fleet's time is past it, and no coverage is."""
         return self._newest_ms
+
+    @property
+    def trios(self) -> Collection[str]:
+        return self._runs.keys()
 
     def marks_of(self, trio: str) -> list[Mark]:
         return list(self._runs.get(trio, {}).values())
@@ -213,6 +225,8 @@ class Coverage:
         if mark.incarnation:
             name = run_name(mark.recorder, mark.incarnation)
             self.starts_ms[name] = max(self.starts_ms.get(name, 0), mark.started_ms)
+            for earlier in mark.follows:
+                self.starts_ms.setdefault(end_name(mark.recorder, earlier), mark.started_ms)
         runs = self._runs.setdefault(mark.trio, {})
         known = runs.get(mark.key)
         if not known or _order(mark) > _order(known):

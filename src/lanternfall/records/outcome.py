@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from lanternfall.records.facts import SCHEDULER_LOST, Fact, Plan, Resumes
 from lanternfall.records.log import is_page_of
-from lanternfall.records.marks import run_name
+from lanternfall.records.marks import end_name, run_name
 
 Status = Literal["completed", "failed", "cancelled", "unknown"]
 
@@ -236,7 +236,11 @@ def _lost_by_ms(leg: Fact, starts_ms: Mapping[str, int]) -> int:
     started_ms = min((starts_ms.get(name, 0) for name in names), default=0)
     # A run whose clock was slow at first has legs that seem older than itself.
     is_own_start = started_ms == starts_ms.get(run_name(leg.scheduler, leg.incarnation))
-    return started_ms if started_ms > leg.at_ms and not is_own_start else 0
+    if started_ms > leg.at_ms and not is_own_start:
+        return started_ms
+    # The clock has gone back, so only the deadline bounds the times of that run's last facts.
+    ended_ms = starts_ms.get(end_name(leg.scheduler, leg.incarnation))
+    return max(ended_ms, leg.at_ms, leg.request.deadline_ms) if ended_ms else 0
 
 
 def _has_rival(winner: Fact, legs: list[Fact]) -> bool:

@@ -46,6 +46,8 @@ class Reach:
         self._refusing: set[str] = set()
         self._overloaded: set[str] = set()
         self.is_store_silent = False
+        self.has_log_worked = False  # As far as this node knows.
+        self.listed: Collection[str] = ()  # The trios that the log had a mark of, when it was last read.
         self._store_probed_at_s = -_PROBE_EVERY_S
         self._probed_at_s = [-_PROBE_EVERY_S] * 2  # By unstamped batches, and by stamped ones.
         self._choose()

@@ -69,7 +69,15 @@ class Recorder:
         self._far_copies = far_copies
         self._limits = limits or SpoolLimits()
         self._marker = Marker(
-            node.io, trio, clock, disk, shipper, source, self._shipped_through_ms, self._has_backlog
+            node.io,
+            trio,
+            clock,
+            disk,
+            shipper,
+            source,
+            self._shipped_through_ms,
+            self._has_backlog,
+            is_rented=node.config.fleet.controllers > 0,
         )
         self._spool: Spool | None = None  # None while it does not hold the disk.
         self._courier: Courier | None = None
@@ -200,9 +208,9 @@ class Recorder:
         by_writer: defaultdict[str, list[int]] = defaultdict(list)
         for batch in batches:
             by_writer[batch.writer].append(batch.id)
-        is_overloaded = bool(self._courier and self._courier.is_overloaded)
+        marker, is_overloaded = self._marker, bool(self._courier and self._courier.is_overloaded)
         for writer, ids in by_writer.items():
-            self._io.send(writer, FactsSaved(self.trio, ids, self._marker.runs, is_overloaded))
+            self._io.send(writer, FactsSaved(self.trio, ids, marker.runs, is_overloaded, marker.is_unlisted))
 
     def _on_receipt(self, sender: str, receipt: FactsShipped) -> None:
         if self._spool:

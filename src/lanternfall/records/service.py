@@ -20,6 +20,7 @@ from lanternfall.records.reading import MarkReader, PageCache
 from lanternfall.records.recorder import Recorder
 from lanternfall.records.retirements import retired_tags
 from lanternfall.records.roster import retirement, retirements_of_stopped
+from lanternfall.records.runs import RUNS_FOLDER, Runs
 from lanternfall.records.shipping import ENTRY_BYTES, Shipper
 from lanternfall.records.spool import SpoolLimits, leave_for_next_run
 from lanternfall.records.trios import may_have_hosted, nearest_first, planned_trios
@@ -75,14 +76,14 @@ class Records:
         self.pages = PageCache(log, table)
         self.marks = MarkReader(log, table)
         self._reach = Reach(node, self._trios)
-        self.writer = Writer(node, self.clock, self._reach, self._shipper, self.marks)
+        self.writer = Writer(node, self.clock, self._reach, self._shipper, self.marks, slots)
         self.withdrawals = Withdrawals(slots, self.writer)
         self.views = Views(node, self.clock, self._trios, self.writer, self.pages, self.marks)
         self.lookups = Lookups(self.pages, self.views.view, self.clock)
 
         mine = next((trio.name for trio in self._trios if node.io.me.name in trio.recorders), None)
         self.recorder = self._recorder_of(mine) if mine else None
-        self._closing = [folder for folder in trios_on_disk if folder != mine]
+        self._closing = [folder for folder in trios_on_disk if folder not in (mine, RUNS_FOLDER)]
         if self.recorder:
             node.handlers |= self.recorder.handlers
 
@@ -113,7 +114,7 @@ class Records:
         if self.has_recorder:
             jobs.append(self._leave_forgotten_trios())
         if me.role == "scheduler":
-            jobs += self._watch_marks(), self._save_leftovers(), self._mark_start(me.name, me.incarnation)
+            jobs += self._watch_marks(), self._save_leftovers(), self._note_run()
         if self._node.config.is_founding and self._trios and me.name == self._trios[0].recorders[0]:
             jobs.append(self._retire_earlier_trios())
         try:
@@ -158,6 +159,7 @@ class Records:
                 disk, self._relieved_disk = self._relieved_disk or self._open_for_next_run(), None
                 with suppress(OSError):
                     await leave_for_next_run(disk, facts)
+                    self.writer.kept.forget()
                     return
                 await asyncio.sleep(4 * _RETRY_S)
 
@@ -201,16 +203,32 @@ class Records:
         for trio in sorted(own.intersection(coverage.open_trios()) - known):
             await self._recorder_of(trio).close()
 
-    async def _mark_start(self, scheduler: str, incarnation: int = 0) -> None:
+    async def _note_run(self) -> None:
+        me = self._node.io.me
+        runs = Runs(self._open_disk(RUNS_FOLDER), me.incarnation)
+        try:
+            async with asyncio.TaskGroup() as group:  # A stalled disk must not hold up the mark.
+                group.create_task(self._mark_start(me.name, me.incarnation, lambda: runs.ended))
+                await runs.begin()
+                self._reach.has_log_worked |= runs.has_reached_log
+            await runs.note_reached_log()
+            await asyncio.Event().wait()
+        finally:
+            runs.close()
+
+    async def _mark_start(
+        self, scheduler: str, incarnation: int = 0, ended: Callable[[], tuple[int, ...]] = tuple
+    ) -> None:
         """Tells settlers not to wait for the ends of the connections that a scheduler's last run died with."""
         started_s = self._node.io.now_s()
         while True:
             await asyncio.sleep(MARK_EVERY_S)
             if self.is_store_writable and self.clock.is_settled:
                 age_ms = round(1000 * (self._node.io.now_s() - started_s))
+                mark = start_mark(scheduler, self.clock.now_ms() - age_ms, incarnation, ended())
                 with suppress(StoreAway):
                     await self.withdrawals.ship_inherited(self._shipper)
-                    await self._shipper.mark(start_mark(scheduler, self.clock.now_ms() - age_ms, incarnation))
+                    await self._shipper.mark(mark)
                     return
 
     async def _save_leftovers(self) -> None:
@@ -247,6 +265,8 @@ class Records:
         newest_ms = coverage.newest_ms
         self.retired = retired_tags(coverage, self._reach.nearest_trio, self._node.io.me.name)
         self.writer.unshipped.compare_with(coverage)
+        self._reach.listed = coverage.trios
+        self._reach.has_log_worked |= newest_ms > 0
         if self.clock.is_settled and not self._retiring:
             read_ms = self.clock.now_ms() - round(1000 * (self._node.io.now_s() - self._read_fleet_s))
             fleet, is_founding = self._node.config.fleet, self._node.config.is_founding

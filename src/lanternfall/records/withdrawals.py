@@ -9,15 +9,19 @@ of power cannot take back a reply that arrived: they leave its completion on rec
 """
 
 from functools import partial
+from itertools import islice
 
 from msgspec.structs import replace
 
 from lanternfall.protocol.records import PackedFact
 from lanternfall.records.facts import SCHEDULER_LOST, Fact
 from lanternfall.records.interfaces import Slots
+from lanternfall.records.overdue import PREFIX
 from lanternfall.records.shipping import Shipper
 from lanternfall.records.spool import frame, unframe
 from lanternfall.records.writer import Writer, packed_fact
+
+_SHIPPED_AT_ONCE = 500  # A scheduler has little quota, and a shipment that fails is sent again whole.
 
 
 class Withdrawals:
@@ -49,17 +53,23 @@ class Withdrawals:
         self.strike_out(slot)
 
     def take_over(self) -> None:
-        """Records what the runs that have died left standing."""
+        """Records what the runs that have died left standing, and their overdue facts."""
         for content in self._slots.inherit():
-            for withdrawal in unframe(content)[0]:
-                self._inherited[withdrawal] = None
-                self._save(withdrawal)
+            facts = unframe(content)[0]
+            self._inherited |= dict.fromkeys(facts)
+            if content.startswith(PREFIX):
+                self._writer.inherit(facts)
+            else:
+                for withdrawal in facts:
+                    self._save(withdrawal)
 
     async def ship_inherited(self, shipper: Shipper) -> None:
         """Settlers wait for a dead run's withdrawals until its successor's start mark, so they must go first."""
         self.take_over()
-        await shipper.ship(shipped := self._inherited.copy())
-        self._inherited = {each: None for each in self._inherited if each not in shipped}
+        while some := list(islice(self._inherited, _SHIPPED_AT_ONCE)):
+            await shipper.ship(some)
+            for fact in some:
+                self._inherited.pop(fact, None)
 
     def close(self) -> None:
         self._slots.close()

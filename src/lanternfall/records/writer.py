@@ -1,12 +1,14 @@
 """A scheduler's side of recording: it sends facts to recorders in batches, and says when they are saved.
 
 A fact is *saved* once two recorders of one trio have it, or the log does. The log is the last resort, for a
-scheduler that reaches no trio.
+scheduler that reaches no trio. No export waits for a trio that the log has never listed, so that counts only while
+the log is not known to have worked at all.
 
 Facts that tokens wait for carry a stamp, which recorders refuse once their marks have passed it. The others, ends
 above all, are taken at any time. They are sent again until they are saved, and one copy goes to another region,
 or to the store if the fleet has a lone recorder. None is ever dropped: a scheduler takes no new work while too
 many are unsaved. Even once they are saved, it keeps them until the log has them (see `unshipped`).
+Those that nobody takes outlast its process (see `overdue`).
 
 No timer stands in for a save. One decides only that the region is cut off, after every other region and the store
 have missed that batch, or those just before it. Endings then stop waiting for the far copy. Those copies are made
@@ -33,9 +35,11 @@ from lanternfall.protocol.records import (
     SaveFacts,
 )
 from lanternfall.records.facts import Fact, pack
-from lanternfall.records.interfaces import Clock, MarkSource
+from lanternfall.records.interfaces import Clock, MarkSource, Slots
 from lanternfall.records.log import partition_of
 from lanternfall.records.marks import quorum_of, recorders_of
+from lanternfall.records.overdue import OverdueFacts
+from lanternfall.records.plain import decode_outline
 from lanternfall.records.positions import NoteSender
 from lanternfall.records.reach import Reach
 from lanternfall.records.relay import FarCopies
@@ -106,6 +110,7 @@ class _Sent:
     went_to_log: bool = False  # It has been sent straight to the store.
     has_left_region: bool = False
     has_tried_all: bool = False  # Every region and the store have had their time to answer.
+    is_kept: bool = False  # For the next run.
 
     def has_quorum(self, trio: str) -> bool:
         """For a stamped batch, a recorder does not count if another that answered knows of a later run of it."""
@@ -127,7 +132,9 @@ class _Sent:
 
 
 class Writer:
-    def __init__(self, node: Node, clock: Clock, reach: Reach, shipper: Shipper, source: MarkSource) -> None:
+    def __init__(
+        self, node: Node, clock: Clock, reach: Reach, shipper: Shipper, source: MarkSource, slots: Slots
+    ) -> None:
         self._io = node.io
         self._clock = clock
         self._reach = reach
@@ -154,6 +161,7 @@ class Writer:
         self._overdue: deque[_Sent] = deque()
         self._retry: _Sent | None = None  # Overdue facts go one batch at a time.
         self._withdrawals: dict[str, PackedFact] = {}  # The unsaved ones, by request.
+        self.kept = OverdueFacts(slots)
         self.unshipped = Unshipped()
         self.notes = NoteSender(node.io, reach)
         self._all_far_copies: list[FarCopies] = []
@@ -205,6 +213,14 @@ class Writer:
         self._withdrawals[withdrawal.request_id] = withdrawal
         self._waits.append(Wait(on_saved))
         self._add(withdrawal, self._io.now_s())
+
+    def inherit(self, facts: list[PackedFact]) -> None:
+        """Saves facts that an earlier run could not."""
+        self.kept.keep(facts)
+        self.unsaved_facts += len(facts)
+        self._overdue.append(_Sent(SaveFacts(0, 0, (), facts), self._io.now_s()))
+        if not self._retry:
+            self._send_overdue()
 
     async def save(self, fact: Fact, not_after_ms: int) -> bool:
         """Waits until a resume's open, or a move, is saved. Returns False if that cannot be done by that time.
@@ -356,6 +372,9 @@ class Writer:
         """A batch that could not try everyone goes round again, unless another that did has found nobody."""
         self._note_silent(sent)
         now_s = self._io.now_s()
+        if not (sent.is_saved or sent.is_kept or sent is self._retry):
+            sent.is_kept = True  # An ending that waits has its withdrawal standing by instead.
+            self.kept.keep(fact for fact in sent.message.facts if not decode_outline(fact.packed).is_unsent)
         if sent.went_to_log or self._reach.is_store_silent or self._is_safe(sent):
             sent.has_tried_all = True
             self._reach.is_store_silent |= sent.went_to_log and not sent.has_left_region
@@ -460,6 +479,11 @@ class Writer:
                 self._note_saved(sent)
 
     def _on_saved(self, sender: str, saved: FactsSaved) -> None:
+        self._reach.has_log_worked |= not saved.is_unlisted
+        is_unlisted = saved.is_unlisted and saved.trio not in self._reach.listed
+        if is_unlisted and self._reach.has_log_worked:
+            self._reach.note_silent([sender])
+            return
         is_far = self._reach.note_answer(sender, saved.is_overloaded)
         for batch in saved.batches:
             if sent := self._sent.get(batch):
@@ -469,12 +493,20 @@ class Writer:
                     self._reach.note_stamp(sender, is_taken=True)
                 if sent.is_saved:
                     self._note_saved(sent)
-                elif sent.has_quorum(saved.trio):
+                elif (
+                    trio := self._new_fleets_saver(sent) if is_unlisted else saved.trio
+                ) and sent.has_quorum(trio):
                     now_ms, age_ms = self._clock.now_ms(), int(1000 * (self._io.now_s() - sent.sent_s))
-                    self.unshipped.add(saved.trio, now_ms - age_ms, now_ms, sent.message.facts)
+                    self.unshipped.add(trio, now_ms - age_ms, now_ms, sent.message.facts)
                     self._note_saved(sent)
         for copies in self._all_far_copies:
             copies.note_saved(saved)
+
+    def _new_fleets_saver(self, sent: _Sent) -> str:
+        """A region that hears no other cannot tell whether its fleet is new, or only itself."""
+        if self._reach.far_recorders and not sent.has_left_region:
+            return ""
+        return next((each.trio for each in sent.takers.values() if sent.has_quorum(each.trio)), "")
 
     def _on_refused(self, sender: str, refused: FactsRefused) -> None:
         if (sent := self._sent.get(refused.batch)) and not sent.message.stamp_ms:
@@ -495,6 +527,10 @@ class Writer:
                     save.is_saved.set_result(True)
             if sent is self._retry:
                 self._send_overdue()
+            if self.kept and not (
+                self._retry or any(each.is_kept and not each.is_saved for each in self._sent.values())
+            ):
+                self.kept.forget()
         if sent.message.stamp_ms:
             self._queue(self._parked or [])
             self._parked, self._stamp_saved_at_s = None, self._io.now_s()
