@@ -23,7 +23,7 @@ defaults, and caught a penalty of 0.001.
 A resume that finds its attempt gone takes the tokens from the pod, or else from its client's text, if that gives the
 digest in its event id. Without either it cannot be continued, since a digest cannot give the tokens back.
 
-An engine may sample two tokens where its tokenizer would make one, so the text is not always enough. A client can therefore ask for each event's token ids in a comment, which costs about seven bytes a token, and send them back in a header. Ours does. If it sends nothing back, no node that is left has the tokens, so only saving each one before it is sent could help.
+An engine may sample two tokens where its tokenizer would make one, so the text is not always enough. A client can therefore ask for each event's token ids in a comment, which costs about seven bytes a token, and send them back in a header. Ours does. At first it took any list called `token_ids` for them, and a model that tested it stopped every resume with a huge number in a tool's schema. If it sends nothing back, no node that is left has the tokens, so only saving each one before it is sent could help.
 
 Nor can it if a record shows that more was sent than its client has, as is usual when a connection breaks. `X-Is-Latest`
 could excuse that, but the request would then have two replies on record, and a later resume or its usage could take the

@@ -450,6 +450,13 @@ def test_events_are_the_same_however_their_line_ends_are_divided(size_bytes):
     assert b"".join(passed) == sent.replace(b"\r", b"")
 
 
+@pytest.mark.parametrize("example", [b"20000000001", b"1,[2]", b"1,2.5", b"3,99999999999"])
+def test_a_schemas_example_is_not_taken_for_tokens(example):
+    sieve = EventSieve()
+    sieve.sift(b'id: r.0.1.0.f\ndata: {"tools":[{"examples":[{"token_ids":[%b]}]}]}\n\n' % example)
+    assert (sieve.delivered_tokens(), sieve.delivered_text()) == (b"", "")
+
+
 @pytest.mark.parametrize("names_tokens", [False, True])
 def test_the_text_of_a_long_reply_is_kept_for_its_resume(names_tokens):
     events, written = PlainEvents(), []

@@ -30,7 +30,8 @@ SHUT_IN_ERROR = {
     "code": "no_scheduler",
 }
 SPOILED = "the answer does not go on from `Last-Event-ID`, which a proxy may have dropped."
-_TOKEN_IDS = re.compile(rb'(?:\n:t |"token_ids":\[)([\d,]+)')
+# A tool's schema may match too. That only spoils a hint, which a scheduler checks.
+_TOKEN_IDS = re.compile(rb'(?:\n:t |"token_ids":\[)(\d{1,9}(?:,\d{1,9})*)[\]\n]')
 _HINT = re.compile(rb"^: move-to ([!-~]+)\n", re.MULTILINE)
 
 
