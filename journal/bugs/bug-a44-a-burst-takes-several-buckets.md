@@ -29,7 +29,7 @@ Dividing also refused every prompt of a sixth of the limit. It and the next desi
 
 **Test.** `tests/cluster/tenants/test_limits_through_restarts.py`, `test_debts.py` beside it, and `tests/api/test_shared_port.py`. For bursts, `tests/api/test_token_claims.py`.
 
-**Cost.** One small write a second while any limit on tokens is in use. A prompt that is given back while a scheduler restarts can be charged again from that one's file, which delays its tenant by under a minute. A handover from an earlier release shares nothing.
+**Cost.** In virtual time, with four schedulers in two regions 140 ms apart and a limit of 20,000, a lone prompt of 6,000 tokens had its first token after 556 ms, with or without the claim. One of 600 took 143 ms in place of 112 where the arbiter was abroad. One small write a second while any limit on tokens is in use. A prompt that is given back while a scheduler restarts can be charged again from that one's file, which delays its tenant by under a minute. A handover from an earlier release shares nothing.
 
 ## The exact conditions of the limit
 
