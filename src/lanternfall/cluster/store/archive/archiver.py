@@ -36,6 +36,7 @@ from lanternfall.cluster.store.archive.service import Extent, Flushed
 from lanternfall.cluster.store.archive.shelf import Kind, Span
 from lanternfall.cluster.store.archive.tables import TABLE_BATCH_BYTES, read_keys
 from lanternfall.cluster.store.monitor import UPLOADED_MARK, WHOLE_MARK
+from lanternfall.cluster.tenants.table import TENANTS_TABLE
 from lanternfall.runtime.archive import (
     GARBLED,
     ArchiveAnswer,
@@ -51,6 +52,7 @@ from lanternfall.runtime.archive import (
     released_before,
     stream_states,
 )
+from lanternfall.runtime.node import CONTROL_TABLE
 from lanternfall.runtime.process import rest, write_if_room
 from lanternfall.runtime.store import MIN_FREE_BYTES, StoreAway, StoreConnection
 
@@ -100,6 +102,7 @@ class Archiver:
         self._tables: list[str] = []
         self._droppable: dict[str, int] = {}  # By log: the last number that is released and no longer live.
         self._live_from: dict[str, int] = {}
+        self._released_before: dict[str, int] = {}
         self._states: dict[str, LiveState] = {}  # The last that is known of each log.
         self._manifest: Manifest = {}  # As of the last flush.
         self._flushed_at_s = 0.0  # When the last flush that succeeded began.
@@ -176,14 +179,19 @@ class Archiver:
             if any(self._holes(name, states[name]) for name in self._logs):
                 self._say_if_whole(False)
             for name in self._logs:
-                released = await released_before(self._connection, name)
+                released = self._released_before[name] = await released_before(self._connection, name)
                 self._live_from[name] = states[name].first
                 self._droppable[name] = min(released, states[name].first) - 1
                 await self._leave_other_history(name, states[name])
             tables = {name: await self._read_table(name, states[name]) for name in self._tables}
             # The files are now known to be of this history. A full disk gets room only once they are uploaded.
             self._manifest = self._manifest or await asyncio.to_thread(self._describe, states)
-            are_whole = await _each(self._copy_log(name, is_due=True) for name in self._logs)
+            try:
+                are_whole = await _each(self._copy_log(name, is_due=True) for name in self._logs)
+            except OSError:  # A revocation must reach the bucket even while a log has no room.
+                for name in tables.keys() & {CONTROL_TABLE, TENANTS_TABLE}:
+                    await asyncio.to_thread(self._write_table, name, tables[name], states[name])
+                raise
             if None in are_whole:
                 raise StoreAway
             for name, files in tables.items():
@@ -419,8 +427,24 @@ class Archiver:
 
     def _write(self, name: str, span: Span, messages: list[Message], state: LiveState) -> None:
         """The last of the archive's room is for files that let a live log be trimmed."""
-        self._require_room(messages, self._kept_bytes(1 if _is_to_be_purged(span.first, state) else 2))
+        kept_bytes = self._kept_bytes(1 if _is_to_be_purged(span.first, state) else 2)
+        try:
+            self._require_room(messages, kept_bytes)
+        except OSError:  # Released files give their room back once a live log has grown enough to be trimmed.
+            sizes = [(each.config["max_bytes"], each.size_bytes) for each in self._states.values()]
+            until_trimmed = int(sum(max(_TRIM_ABOVE * most - used, 0) for most, used in sizes))
+            self._require_room(messages, max(kept_bytes - self._released_bytes(), until_trimmed))
         self._archive.add(name, span, messages, state.config)
+
+    def _released_bytes(self) -> int:
+        """Returns the size of the files that only their live logs keep from being dropped."""
+        return sum(
+            self._archive.shelf(name).path(span).stat().st_size
+            for name, before in self._released_before.items()
+            for span in self._archive.shelf(name).files
+            if self._droppable[name] < span.last < before
+            and (not self._mirror or self._mirror.has(name, span))
+        )
 
     def _kept_bytes(self, margins: int) -> int:
         """Returns how much the live logs may still grow, with that many margins."""
