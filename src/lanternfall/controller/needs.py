@@ -185,6 +185,8 @@ class Cover:
         """One that may be serving where we cannot hear it counts as coming."""
         if pod.role != "decode" or pod.phase == "leaving":
             return None
+        if pod.is_changing_model and not pod.booted and pod.order.model not in ("", pod.model):
+            return None  # It must first finish loading a model that has been removed.
         if pod.is_unhealthy and not pod.is_changing_model:
             return _State.AWAY if self._away_s.get(pod.order.name, 0.0) < BRIEF_S else None
         is_serving = pod.phase == "serving" and pod.takes_work and not pod.is_changing_model

@@ -15,7 +15,7 @@ LARGE, SMALL = Place("eu", "large", 9000, 1, 2), Place("eu", "small", 4000, 2, 2
 LONG, OTHER = Want("chat", frozenset({"eu"}), 5000), Want("coder", frozenset({"eu"}))
 
 
-@pytest.mark.parametrize("seed", [*range(24), 117, 139, 370, 455, 612, 2687, 3078, 4217])
+@pytest.mark.parametrize("seed", [*range(24), 117, 139, 370, 455, 612, 2687, 3078, 4217, 5234])
 def test_every_kind_of_request_gets_a_pod(seed):
     assert run_needs_seed(seed).breaches == []
 

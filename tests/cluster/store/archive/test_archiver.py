@@ -269,6 +269,29 @@ async def test_an_archive_leaves_the_live_log_its_room_and_goes_on_once_some_is_
     assert len(rig.written) > full_at + 500
 
 
+@pytest.mark.parametrize("is_released", [False, True])
+async def test_a_small_disk_archives_a_log_that_is_released_and_its_keys_in_any_case(
+    rig, monkeypatch, is_released
+):
+    archiver, archive, live = rig.archivers[0], rig.archives[0], SimpleNamespace(size_bytes=0)
+
+    def usage(folder):
+        used_bytes = live.size_bytes + sum(each.stat().st_size for each in folder.rglob("*.parquet"))
+        return SimpleNamespace(free=2 * MIN_FREE_BYTES + 1.6 * LOG_BYTES - used_bytes)
+
+    monkeypatch.setattr(shutil, "disk_usage", usage)
+    for number in range(10):
+        if is_released and rig.written:
+            await release(rig.connection, "log", max(rig.written))
+        await rig.append(30)
+        revision = await Table(rig.connection, "control").put("settings", b"%d" % number)
+        live.size_bytes = (await rig.live.state()).size_bytes
+        with suppress(OSError):
+            await archiver.flush()
+    assert archive.shelf("control").last == revision
+    assert (archive.shelf("log").last == max(rig.written)) == is_released
+
+
 async def test_a_table_keeps_only_the_files_with_current_values(rig):
     await rig.create(table_config("totals") | {"allow_msg_ttl": False})
     control, totals = Table(rig.connection, "control"), Table(rig.connection, "totals")
