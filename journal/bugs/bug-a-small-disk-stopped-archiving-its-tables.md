@@ -8,7 +8,7 @@
 
 **Cause.** The archive left the log's whole room free, so it could never copy the log's end. A flush writes its tables last, and so never did.
 
-**Fix.** Files that are released and still live count as free room, since they can go as soon as the log is trimmed. Room to grow until then is still kept. `control` and `tenants` are also written when a log has no room.
+**Fix.** Files that are released and still live count as free room, since they can go as soon as the log is trimmed. Room to grow until then is still kept, with a margin: without one, the log overshot between two looks. `control` and `tenants` are also written when a log has no room.
 
 **Test.** `tests/cluster/store/archive/test_archiver.py`.
 

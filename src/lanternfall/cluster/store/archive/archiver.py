@@ -432,7 +432,7 @@ class Archiver:
             self._require_room(messages, kept_bytes)
         except OSError:  # Released files give their room back once a live log has grown enough to be trimmed.
             sizes = [(each.config["max_bytes"], each.size_bytes) for each in self._states.values()]
-            until_trimmed = int(sum(max(_TRIM_ABOVE * most - used, 0) for most, used in sizes))
+            until_trimmed = int(sum(max((_TRIM_ABOVE + _MARGIN) * most - used, 0) for most, used in sizes))
             self._require_room(messages, max(kept_bytes - self._released_bytes(), until_trimmed))
         self._archive.add(name, span, messages, state.config)
 
