@@ -1037,6 +1037,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A bound key's look-ups need a scheduler inside its geos](bugs/bug-a-bound-keys-look-ups-needed-a-scheduler-inside.md)
 - [A bound request got 503 while its only pod was replaced](bugs/bug-a-bound-request-was-refused-as-its-pod-was-made.md)
 - [A call had several bills](bugs/bug-a-call-had-several-bills.md)
+- [A clock that went back hid a scheduler's restart](bugs/bug-a-clock-that-went-back-hid-a-restart.md)
 - [A crash left ten seconds of tokens unbilled](bugs/bug-a-crash-left-ten-seconds-of-tokens-unbilled.md)
 - [A crowd of long offers pushed each other out](bugs/bug-a-crowd-of-long-offers-pushed-each-other-out.md)
 - [A cut tool call passed as whole if its markers could not be read](bugs/bug-a-cut-call-with-unread-markers-passed-as-whole.md)
@@ -1073,6 +1074,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A stream that was made during a cold start kept a store node out for ever](bugs/bug-a-new-stream-keeps-a-node-out.md)
 - [A passthrough died with its pod while its client was away, even with the plugin](bugs/bug-a-passthrough-died-with-its-pod-while-its-client-was-away.md)
 - [A pod under notice drained until it was too late to exit](bugs/bug-a-pod-drains-until-too-late-to-exit.md)
+- [A pod that was loading a removed model counted for another](bugs/bug-a-pod-loading-a-removed-model-counted-for-another.md)
 - [A pool with `max_pods = 0` kept its pod while a need relied on it](bugs/bug-a-pool-with-no-quota-kept-a-needed-pod.md)
 - [A restore that counted usage again dropped its corrections](bugs/bug-a-recount-dropped-corrections.md)
 - [A recount left out long requests, and read the whole log](bugs/bug-a-recount-drops-long-requests.md)
@@ -1107,6 +1109,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A store leader with a slow disk kept its lead](bugs/bug-a-slow-leader-keeps-its-lead.md)
 - [A store node with a slow disk was given a partition's lead again and again](bugs/bug-a-slow-node-is-given-the-lead-again.md)
 - [A slow follower kept a new disk out](bugs/bug-a-slow-peer-keeps-a-new-disk-out.md)
+- [A store on a small disk stopped archiving its tables](bugs/bug-a-small-disk-stopped-archiving-its-tables.md)
 - [A store node restarted itself under load, though its disk was then found sound](bugs/bug-a-sound-store-node-restarts-under-load.md)
 - [A stalled attempt kept its successors from working](bugs/bug-a-stalled-attempt-kept-its-successors-from-working.md)
 - [A client that was short of CPU searched itself to a standstill](bugs/bug-a-starved-client-searched-itself-to-a-standstill.md)
@@ -1130,6 +1133,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [An export of usage paid for everyone's streams](bugs/bug-an-export-paid-for-everyones-streams.md)
 - [One old backup with no manifest failed a sound restore](bugs/bug-an-old-backup-without-a-manifest-failed-a-restore.md)
 - [Nodes of 0.3.1 could join, and served a bound tenant outside](bugs/bug-an-old-node-joins-and-ignores-residency.md)
+- [A trio that the log had never listed saved requests that were in no hole](bugs/bug-an-unlisted-trio-saved-in-no-hole.md)
 - [An unstreamed call that could not be recorded got `504`](bugs/bug-an-unrecorded-call-got-504.md)
 - [An upgrade could leave a hole from 1969](bugs/bug-an-upgrade-could-leave-a-hole-from-1969.md)
 - [Anthropic's SDK retried past the deadline](bugs/bug-anthropics-sdk-retried-past-the-deadline.md)
