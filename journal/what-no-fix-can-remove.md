@@ -28,7 +28,7 @@ Most arguments have one form. Two runs look the same to some node, so it acts th
 
 ## Arguments that were missing
 
-These were only implied, so they are written out here.
+These were only implied, so they are written out here. A second model, which wrote none of them, has checked each.
 
 **A reply is billed as completed though no ending was written.** Saving a completion and writing its ending are two steps on two machines. If the ending comes first, a crash between them
 leaves a reply that was received whole on no bill. So the record comes first. Now let the machine be lost just before the write, or just after it and before any further message arrives.
