@@ -63,5 +63,6 @@ Those days have no bound tenant and one size of memory, so a need seldom binds. 
 
 ## What is left
 
+- A successor that is rented so that a pod can be given up may be retired as soon as it serves, before that pod is taken. On seed 7076 that repeats every 21 s, and a floor stays short. `History.moving` protects such a pod only during a turn. Extending it has not been tried.
 - A pod that a need relies on stays in a dear pool until the dealer happens to give its model another.
 - The planner compares memory in `routing/constraints.py`, by the same figures but not through `can_serve`, since it needs the limit of each urgency.

@@ -10,12 +10,15 @@ from lanternfall.protocol import needs as rule
 from lanternfall_lab.fuzz.needs import run
 from lanternfall_lab.fuzz.needs.oracle import Machine, Place, Want, can_all_be_met
 from lanternfall_lab.fuzz.needs.run import run_needs_seed
+from tests.known_issues import failing
 
 LARGE, SMALL = Place("eu", "large", 9000, 1, 2), Place("eu", "small", 4000, 2, 2)
 LONG, OTHER = Want("chat", frozenset({"eu"}), 5000), Want("coder", frozenset({"eu"}))
 
 
-@pytest.mark.parametrize("seed", [*range(24), 117, 139, 370, 455, 612, 2687, 3078, 4217, 5234])
+@pytest.mark.parametrize(
+    "seed", [*range(24), 117, 139, 370, 455, 612, 2687, 3078, 4217, 5234, failing(7076), failing(7138)]
+)
 def test_every_kind_of_request_gets_a_pod(seed):
     assert run_needs_seed(seed).breaches == []
 
