@@ -14,4 +14,4 @@
 
 **Test.** `test_lost_corrections_and_lasting_holes_are_put_back_from_the_log` in `tests/cluster/store/archive/test_recounting_usage.py`.
 
-**Cost.** One more append for each save that has a correction or a new lasting hole. The checkpoint does not wait for it, since a full log gets room only after a checkpoint. So a copy is lost if the log refuses it and its settler then dies.
+**Cost.** One more append for each save that has a correction or a new lasting hole. The checkpoint does not wait for it, since a full log gets room only after a checkpoint. So a copy is lost if the log refuses it and its settler then dies. At first that also lost the late truths that travel in those entries, and a model that tested the fix had 37 of 1,200 tokens billed. The checkpoint now keeps those until the log has them, though a rollback to 0.4.0 at that moment drops them.

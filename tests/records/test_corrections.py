@@ -134,3 +134,26 @@ async def test_late_tries_and_withdrawals_leave_the_best_bill_whichever_settlers
     for runner in *runners, None:
         await rig.settle(runner)
     assert await corrected_bills(rig) == best
+
+
+@pytest.mark.parametrize("refused_settlers", [1, 2])
+async def test_a_late_truth_that_a_full_log_refuses_outlives_its_settler(refused_settlers):
+    async def refuse_copies(kind, page, body):
+        if kind is Kind.TRACES:
+            raise StoreAway
+        return await append(kind, page, body)
+
+    rig = Rig()
+    await rig.ship(unsent := ended(request(), is_unsent=True))
+    for minutes in 1, 7 * 60, 7 * 60 + 15:
+        await rig.mark(at_ms := NOON_MS + 60_000 * minutes)
+    await rig.settle()
+    await rig.ship(replace(unsent, step=2, position=4, ending="cancelled", reason="scheduler_lost"))
+    append, rig.log.append = rig.log.append, refuse_copies
+    for n in range(refused_settlers):
+        await rig.mark(at_ms + n + 1)
+        await rig.settle()
+    assert (await read_checkpoint(rig.table, 0))[0].through == rig.store.end(0)
+    del rig.log.append
+    await rig.settle()
+    assert await corrected_bills(rig) == {unsent.request.id: 4}

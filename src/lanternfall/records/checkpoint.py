@@ -14,6 +14,7 @@ from lanternfall.records.horizons import NOTHING_COUNTED, Horizon, Lull, Schedul
 from lanternfall.records.log import Table
 from lanternfall.records.marks import FOREVER_MS, CoverageState
 from lanternfall.records.tries import TriesState
+from lanternfall.records.truths import Truth
 
 
 class HeldUp(NamedTuple):
@@ -88,6 +89,7 @@ class Checkpoint(Struct, frozen=True, kw_only=True, tag=1):
     carrier_chunks: tuple[int, int] = (0, 0)  # These two are like those of calls.
     carriers: bytes = b""
     has_carriers: bool = False  # Release 0.4.0 drops those two.
+    truths: list[Truth] = []  # The log has yet to take these.
     longest_wait_ms: int = 0  # From the arrival of any request to its verdict.
 
 

@@ -8,6 +8,7 @@ from functools import partial
 from typing import Any, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from lanternfall.protocol.node import StoreEntry
 from lanternfall.records.carriers import Carriers, Head
@@ -113,6 +114,11 @@ class Saver:
         self._failures = self._checked_failures = 0
         self._checking = asyncio.Lock()
 
+    @property
+    def has_spares(self) -> bool:
+        """Whether the next save has something to append."""
+        return bool(self._spares)
+
     async def restore(self) -> Settler:
         start, _ = await read_checkpoint(self._table, self._partition)
         head = Head(start.through, start.carrier_chunks, start.carriers)
@@ -138,6 +144,7 @@ class Saver:
             settler.load_from_its_start(number, pages.pop(number).entries())
             await rest(0)
         self.saved_through = start.through
+        self._spares.extend([Spares(truths=start.truths)] * bool(start.truths))
         return settler
 
     async def _read_ring(self, name: str, kind: type[Ring], chunks: tuple[int, int], tail: bytes) -> Ring:
@@ -220,6 +227,7 @@ class Saver:
             await self._table.put(self._head_key, pack(head))
             self._saved_head = head
         key = checkpoint_key(self._partition)
+        checkpoint = replace(checkpoint, truths=[each for spares in self._spares for each in spares.truths])
         if is_new and await self._table.put(key, stored_form(checkpoint), revision=revision):
             self.saved_through = checkpoint.through
             if holes != self._saved_holes:  # Before the totals are said to have got that far.

@@ -458,7 +458,7 @@ class _Stages:
             await rest(pace.round_s)
             settler = self._settler
             is_busy = settler.uncounted or settler.late_ends or settler.waivers.rebills or self._has_more
-            if loop.time() >= began_s + (pace.usage_s if is_busy else pace.idle_s):
+            if loop.time() >= began_s + (pace.usage_s if is_busy or self._saver.has_spares else pace.idle_s):
                 began_s = loop.time()
                 await self._save(is_working=not self._is_log_away)
 

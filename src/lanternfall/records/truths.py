@@ -8,7 +8,8 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 import msgspec
-from msgspec import Struct
+from msgspec import Raw, Struct
+from msgspec.structs import replace
 
 from lanternfall.records.facts import Fact, decode_facts, pack
 from lanternfall.records.log import Kind, Log, Table
@@ -89,6 +90,8 @@ def _steps(legs: Iterable[Fact]) -> int:
 
 def _truth(verdict: Verdict, facts: list[Fact]) -> Truth:
     found = outcome(facts, is_overdue=True)
+    # A checkpoint may have to hold many, and plans are most of a verdict.
+    verdict = replace(verdict, legs=Raw(pack([replace(leg, plans=()) for leg in decode_facts(verdict.legs)])))
     completed_ms = found.deciding.at_ms if found.status == "completed" else FOREVER_MS
     return Truth(
         verdict, found.completion_tokens, completed_ms, found.bill is not Bill.USAGE, _steps(found.legs)
