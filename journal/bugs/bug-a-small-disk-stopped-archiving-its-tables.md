@@ -12,4 +12,4 @@
 
 **Test.** `tests/cluster/store/archive/test_archiver.py`.
 
-**Cost.** An archive that is full of unsettled records still fails a backup, whose error does not name the disk.
+**Cost.** An archive that is full of unsettled records still fails a backup. Its error used to say that no archiver answers, and now names the disk.

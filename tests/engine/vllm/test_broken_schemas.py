@@ -109,3 +109,12 @@ async def test_a_reply_is_judged_by_what_it_was_promised(validation, fields, cho
         assert fault and fault in error.failure.message
     else:
         assert not fault
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Nothing finds the JSON inside a tag.")
+async def test_a_reply_that_breaks_the_schema_of_a_structural_tag_does_not_complete(validation):
+    structure = {"begin": "<a>", "schema": {"oneOf": [{}, {"type": "integer"}]}, "end": "</a>"}
+    tag = {"type": "structural_tag", "structures": [structure], "triggers": ["<a>"]}
+    passthrough = Passthrough(True, json.dumps({"response_format": tag}).encode(), 1, 1)
+    with pytest.raises(EngineError):
+        await validation.check("", passthrough, [Delta(b"", json.dumps(said("<a>1</a>")).encode())])

@@ -15,7 +15,7 @@ from lanternfall.cluster.store.archive.holdings import Expected, Manifest
 from lanternfall.cluster.store.archive.parquet import Unreadable
 from lanternfall.cluster.store.archive.places import Place
 from lanternfall.cluster.store.archive.ranges import Ranges, merged, without
-from lanternfall.cluster.store.archive.service import Extent, Listing, Piece, Sizes, ask_to_flush
+from lanternfall.cluster.store.archive.service import Extent, Listing, Piece, Sizes, Unwritable, ask_to_flush
 from lanternfall.cluster.store.archive.shelf import Kind, Span
 from lanternfall.runtime.archive import NEAREST, LiveState, ask_archiver, is_table, stream_states
 from lanternfall.runtime.process import rest
@@ -92,7 +92,9 @@ class _Run:
             try:
                 async with asyncio.timeout(self._flush_s):
                     listing = await ask_to_flush(self._connection, rank)
-            except (StoreAway, TimeoutError):
+            except (StoreAway, TimeoutError) as error:
+                if isinstance(error, Unwritable):
+                    self.why_not = f"the archive of node {rank} cannot be written: {error}"
                 self.wasted_s += time.monotonic() - began_s
                 continue
             try:

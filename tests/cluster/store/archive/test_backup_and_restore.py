@@ -173,6 +173,14 @@ async def test_a_backup_that_lacks_what_an_absent_node_may_have_fails(rig, tmp_p
         await back_up(rig.connection, open_place(str(tmp_path / "backup")), patience_s=1)
 
 
+async def test_a_backup_that_fails_for_want_of_room_says_so(rig, tmp_path, monkeypatch):
+    await rig.append(5)
+    full = shutil.disk_usage(tmp_path)._replace(free=2**20)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: full)
+    with pytest.raises(Incomplete, match=r"the archive of node . cannot be written.*room"):
+        await back_up(rig.connection, open_place(str(tmp_path / "backup")), patience_s=1)
+
+
 async def test_bad_input_is_refused_before_anything_is_written(rig, tmp_path):
     await rig.append(1)
     (tmp_path / "empty").mkdir()

@@ -77,6 +77,11 @@ class Listing(Struct):
 
 class _FlushAnswer(Struct):
     listing: Listing | None  # `None` while the flush goes on, so that its caller can tell slow from dead.
+    failure: str = ""  # Of its disk. A caller of release 0.4.0 goes on asking.
+
+
+class Unwritable(StoreAway):
+    """An archive's disk refuses what a flush must write."""
 
 
 async def ask_to_flush(connection: StoreConnection, rank: int) -> Listing:
@@ -86,6 +91,8 @@ async def ask_to_flush(connection: StoreConnection, rank: int) -> Listing:
         answer = await ask_archiver(connection, "flush", rank, caller, _FlushAnswer)
         if answer.listing:
             return answer.listing
+        if answer.failure:
+            raise Unwritable(answer.failure)
 
 
 class Library:
@@ -233,7 +240,11 @@ class Service:
             self._flushes[caller] = asyncio.create_task(self._flush_and_list())
             self._flushes[caller].add_done_callback(lambda task: task.cancelled() or task.exception())
         done, _ = await asyncio.wait([self._flushes[caller]], timeout=_FLUSH_POLL_S)
-        return _FlushAnswer(done.pop().result() if done else None)
+        try:
+            return _FlushAnswer(done.pop().result() if done else None)
+        except OSError as error:
+            await rest(_POLL_S)
+            return _FlushAnswer(None, str(error))
 
     async def _flush_and_list(self) -> Listing:
         return self._library.listing(self._rank, await self._flush())
