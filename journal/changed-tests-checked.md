@@ -782,3 +782,30 @@ A model that had loosened none of them went through the list above, and the earl
 | A late or overtaken resume, a mismatch with no lost attempt, `engine_error`, and any recovery over 2 s | 0 |
 
 So few seeds cannot show that a rare excuse is needless. Only those were narrowed whose bugs are known to be fixed.
+
+## Since bb50bcaa
+
+A model that had written none of them read every changed line of the existing tests, the campaign's checks and the audit. It ran the old versions of 13 doubtful files on the new code, and read the rest. It ran no test on real vLLM. Nobody else has read its own changes. All that this section does not name is as strict as before, or stricter.
+
+| Test or checker | Verdict |
+|---|---|
+| `test_departures.py` drained a pod that it used to stop | **Looser, and it hid the cost of a fix.** If a pod that no controller rents is stopped by a signal, a peer's crash now leaves a gap. That case is back as an expected failure. The restart after such a stop is back too, and passes |
+| `test_watchers.py` compares only the longest pauses within 20 ms | **Looser.** One seed still pauses for 0.38 s instead of 0.24, so the old expected failure is back. The passing bound for each seed is stricter, at 0.17 s for 0.22 |
+| `test_counted_hits.py` gave the engine's counters one client instead of two | **Looser.** The case of two still fails, as the limits say, and is back |
+| `test_true_replies.py` lost the draining engine whose flags are not known | **Looser.** It still fails, and is back |
+| `test_vanished_engines.py` passes because its engine never preempts | **Looser.** A lost stream still waits for over a minute if its engine then preempts any request. That is a new expected failure |
+| `test_limits_of_resuming.py` lost the seeded reply whose client is away | **Looser.** It now passes after 50 s, but gets `resume_mismatch` after 65, so it is back with that wait |
+| `test_excused_cases.py` adds the corrections to a retired trio's bill | It follows the fix, but left the final answer's known issue with no test. Both cases now run. Its checked resume after two lost disks now demands the error that the limits state |
+| `test_contests.py` has a new expected failure, and `test_bills.py` waits for the product's own constant | **Looser, and bounded again.** A keyed call must be final within 18 s of a cut. The tries in random order also run again after a silence of 5 s, with the far mark after its facts |
+| `_right_try` and `_completed` in the campaign's bills | **Looser, within bounds.** A correction may raise a bill in doubt, but only to the tokens that were written. A waived, disputed try whose ending was never written no longer counts as completed. The old and the new check both passed all 1,930 calls of 83 fresh seeds, so neither allowance is often needed |
+| `is_hopeless`, and the campaign's excuse for a late return | Stricter. The first excuses a refusal only by the reply's true length. A checked resume may now get a mismatch after two lost disks, as the limits say |
+| `test_usage_exchange.py` lost its expected failure | As strict. `test_token_claims.py` shows the same burst through the API |
+| `test_pauses.py` waits 10 s for a record, where it waited 5 | Looser only in patience, with the same assertion and one more case. It is left, since it runs in real time |
+| `test_full_engines.py` lost the engine that crawls and answers probes | Such an engine still stays in service. The harm was that it kept a reply, and a new test shows that reply leaving it |
+| `test_unlisted_settings.py` lets an examination force a tool call | Looser by design. `test_unenforced_schemas.py` checks the backend of an engine that has a tool parser |
+| `real/test_default_flags.py` asks the engine for its own replies only afterwards | **Looser, and left.** Only the stand-in now shows hits beside another client |
+| The tests of nodes from before 0.4.0 | They went with their code. A command can no longer lift a restriction while such a node is listed |
+| `test_holdings.py`, `test_dialects.py`, `test_whole_identity.py`, `test_awaited_attempts.py`, `test_far_lookups.py` and `real/test_images.py`, since 0.4.0 | As strict or stricter. The chart's test moved to `test_unlisted_settings.py`. A resume must now lose a scheduler besides the store before it waits |
+| The campaign's bills, since 0.4.0 | Stricter about two unfinished tries and about corrections. It is looser in one way that follows the product: a longest try that is billed may waive the others |
+
+Three more known issues now have expected failures: a completion whose scheduler never returns, the place that a client of 0.4.0 keeps, and uploads that cannot be seen to advance. Unpaced small calls and an aged store's start still have none.

@@ -21,6 +21,7 @@ from lanternfall.client.wire import Sending, Wire
 from tests.api.rig import set_clients_clock
 from tests.api.test_no_worse_than_stock import Path
 from tests.api.test_one_call import ASK, REPLY, call_async, call_sync, text_of
+from tests.known_issues import failing
 
 EMPTY = b"HTTP/1.1 %d Said\r\nContent-Length: 0\r\n\r\n"
 PROMPT = "a" * 200_000
@@ -168,6 +169,24 @@ def test_behind_a_proxy_an_upload_is_given_twice_as_long_as_the_last_one_took(
     for wait_s in sdk_call.wire_to(*endpoints.all, answer_probe).timeouts(limit_s):
         now_s += max(wait_s, 1e-6)
     assert now_s - began_s == pytest.approx(waits_s, abs=0.45)
+
+
+@pytest.mark.parametrize(
+    ("size_bytes", "is_direct", "takes_s"),
+    [(9000, True, 5), failing(7000, True, 5), (200_000, False, 5), failing(200_000, False, 9)],
+)
+def test_an_upload_that_cannot_be_seen_to_advance_is_waited_for(monkeypatch, size_bytes, is_direct, takes_s):
+    def answer_probe(endpoint):
+        endpoint.probed_s, endpoint.sends_early_heartbeats = now_s, is_direct
+
+    now_s, endpoints = 0.0, Endpoints.of(["http://a"], Random(0))
+    set_clients_clock(monkeypatch, lambda: now_s)
+    request = post("http://a", "a" * size_bytes, deadline_ms=60_000)
+    sdk_call = SdkCall(request, ClientState(endpoints, ClientTimeouts()))
+    limit_s = sdk_call.next_request(*endpoints.all).extensions["timeout"]["read"]
+    for wait_s in sdk_call.wire_to(*endpoints.all, answer_probe).timeouts(limit_s):
+        now_s += max(wait_s, 1e-6)
+    assert now_s > takes_s
 
 
 @pytest.mark.usefixtures("steady_clock")

@@ -28,6 +28,7 @@ from lanternfall.records.waivers import (
     Waivers,
 )
 from lanternfall.runtime.store import StoreAway
+from tests.known_issues import failing
 from tests.records.rig import DEADLINE_MS, NOON_MS, PLAN, Rig, View, ended, opened, request
 
 REF, NEXT = request(), request(1)
@@ -119,6 +120,14 @@ async def test_it_waits_for_a_scheduler_that_is_cut_off_or_down(rig, facts, stat
     assert await billed(rig, NOON_MS + 62 * 60_000) == totals
     verdict = rig.verdicts()[REF.id]
     assert (verdict.status, verdict.is_in_doubt) == (status, is_in_doubt)
+
+
+@pytest.mark.parametrize("minutes", [7 * 60, failing(60)])
+async def test_it_is_billed_though_that_scheduler_never_returns(rig, minutes):
+    await rig.ship(UNSENT)
+    for after_minutes in 1, minutes:
+        await billed(rig, NOON_MS + after_minutes * 60_000)
+    assert await billed(rig, NOON_MS + (minutes + 15) * 60_000) == [(1, 100, 10, 0)]
 
 
 @pytest.mark.parametrize("is_next_unsent", [False, True])
@@ -256,8 +265,9 @@ async def test_the_first_try_is_billed_though_its_region_was_cut_off_for_long(ri
 
 
 @pytest.mark.parametrize("seed", range(40))
+@pytest.mark.parametrize("silent_ms", [5000, SILENT_AFTER_MS + 5000], ids=["still awaited", "given up"])
 async def test_a_call_ends_with_the_bill_of_its_best_try_in_whatever_order_they_are_heard_of(
-    rig, seed, monkeypatch
+    rig, seed, silent_ms, monkeypatch
 ):
     monkeypatch.setattr(carriers, "IN_A_CHUNK", 3)
     rng, runners, tries, best = Random(seed), [rig.runner(), rig.runner()], [], {}
@@ -279,14 +289,17 @@ async def test_a_call_ends_with_the_bill_of_its_best_try_in_whatever_order_they_
         winner = first or max(ends, key=lambda each: each.position)
         best[winner.request.id] = winner.position
         tries += ends
-    for at_ms in range(DEADLINE_MS, DEADLINE_MS + SILENT_AFTER_MS + 5000, 1000):
+    for at_ms in range(DEADLINE_MS, DEADLINE_MS + silent_ms, 1000):
         await rig.mark(at_ms)
-    await rig.mark(DEADLINE_MS, FAR, FAR)
+    if silent_ms > SILENT_AFTER_MS:  # The mark of a trio that is still awaited must follow its facts.
+        await rig.mark(DEADLINE_MS, FAR, FAR)
     for end in rng.sample(tries, len(tries)):
         await rig.ship(end)
         for _ in range(rng.randrange(4)):
             runners[0] = rng.choice((runners[0], rig.runner()))
             await rng.choice(runners).run_round()
+    if silent_ms < SILENT_AFTER_MS:
+        await rig.mark(DEADLINE_MS, FAR, FAR)
     await rig.settle()
     await rig.settle()
     assert await corrected_bills(rig) == best

@@ -63,3 +63,14 @@ def test_a_try_is_final_as_soon_just_after_another_region_was_cut_off():
         return await look_up(world, FIRST, await complete(world, FIRST, 0))
 
     assert World(0, FLEET).run(story)["final"]
+
+
+def test_it_is_final_once_that_region_has_been_silent_for_15_s():
+    async def story(world):
+        world.far_side = {name for name in world.everyone if name.startswith(FLEET.regions[-1].name)}
+        cut_s, request_id = time.monotonic(), await complete(world, FIRST, 0)
+        await asyncio.sleep(15)
+        return (await look_up(world, FIRST, request_id))["final"], time.monotonic() - cut_s
+
+    is_final, took_s = World(0, FLEET).run(story)
+    assert is_final and took_s < 15 + PROMISED_S

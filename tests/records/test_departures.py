@@ -14,6 +14,7 @@ from lanternfall.records.roster import listed_trios
 from lanternfall.records.trios import planned_trios
 from lanternfall.runtime.store import StoreAway
 from lanternfall_lab.emulation.memory_log import MemoryLog
+from tests.known_issues import failing
 from tests.records.recorders import FIRST, HOME, LAPTOP, OLD_TWIN, SECOND, STORE, Fleet, one_region, running
 
 SMALL = replace(
@@ -56,10 +57,11 @@ def test_a_crash_after_a_recorders_pod_was_drained_leaves_no_gap():
         assert is_covered_since(rig, since_ms)
 
 
-def test_nor_does_one_after_the_first_of_two_such_pods_was():
+@pytest.mark.parametrize("is_by_operator", [True, failing(False)], ids=["drained", "signalled"])
+def test_nor_does_one_after_the_first_of_two_such_pods_was(is_by_operator):
     with running(one_region(1, 0)) as rig:
         since_ms, (_, first, second) = rig.now_ms(), planned_trios(rig.fleet)[0].recorders
-        stop(rig, first, is_by_operator=True)
+        stop(rig, first, is_by_operator=is_by_operator)
         rig.wait(5.0)
         rig.kill(second)
         rig.start(second)
@@ -80,12 +82,12 @@ def test_a_pod_that_returns_on_an_old_disk_saves_no_resume_until_the_log_lists_i
         assert not rig.save(SCHEDULER, rig.fact(rig.request(allowed_ms=3000), leg=5, rank=1))
 
 
-@pytest.mark.parametrize("how", ["killed", "stopped", "drained with the store"])
+@pytest.mark.parametrize("how", ["killed", "stopped", "stopped with the store", "drained with the store"])
 def test_pods_that_restart_without_the_store_save_resumes(how):
     with running(one_region(1, 0)) as rig:
         pods = planned_trios(rig.fleet)[0].recorders[1:]
-        rig.cut_off = set() if how == "drained with the store" else {STORE}
-        rig.kill(*pods) if how == "killed" else stop(rig, *pods, is_by_operator=how != "stopped")
+        rig.cut_off = set() if how.endswith("with the store") else {STORE}
+        rig.kill(*pods) if how == "killed" else stop(rig, *pods, is_by_operator=how.startswith("drained"))
         rig.cut_off = {STORE}
         for name in pods:
             rig.start(name)

@@ -9,6 +9,7 @@ from lanternfall.protocol.cells import RelayedReports, ReportVia
 from lanternfall.protocol.control import Status
 from lanternfall.protocol.sizing import Usage
 from lanternfall_lab.emulation.events import Kill, Pause
+from tests.known_issues import known_issue
 from tests.scheduler.rig import Rig, pod_of, stall_s
 from tests.scheduler.test_pod_health import stutter
 from tests.scheduler.test_several_cells import SERVER, messages, next_turn, scheduler, seen_by
@@ -115,15 +116,23 @@ def test_a_followers_stream_pauses_about_as_long_as_if_it_heard_the_pods_itself(
     assert max(with_relay) < max(without) + longer_s
 
 
-def test_a_relay_does_not_lengthen_the_longest_pause_when_a_pod_is_cut_off_from_the_follower_alone():
-    def cut(rig, pod):
-        rig.faults.cut(pod, FOLLOWER, inf)
+def cut_from_follower(rig, pod):
+    rig.faults.cut(pod, FOLLOWER, inf)
 
+
+def test_a_relay_does_not_lengthen_the_longest_pause_when_a_pod_is_cut_off_from_the_follower_alone():
     with_relay, without = (
-        [pause_after(cut, seed, relays=each) for seed in range(12)] for each in (True, False)
+        [pause_after(cut_from_follower, seed, relays=each) for seed in range(12)] for each in (True, False)
     )
     assert max(with_relay) < max(without) + 0.02
     assert all(one < other + 0.17 for one, other in zip(with_relay, without, strict=True))
+
+
+@known_issue
+def test_nor_does_it_lengthen_any_one_of_those_pauses():
+    for seed in range(12):
+        with_relay, without = (pause_after(cut_from_follower, seed, relays=each) for each in (True, False))
+        assert with_relay < without + 0.02
 
 
 def test_a_follower_that_only_the_watcher_reaches_gives_up_every_pod():

@@ -57,8 +57,13 @@ async def test_none_is_credited_with_the_hit_of_another(seed):
     assert all(learned in (true, None) for learned, true in await hits_of_rounds(seed, at_once=3))
 
 
+ONE_SUM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="The engine has one sum of hits.")
+
+
 @pytest.mark.parametrize(
-    ("status", "clients"), [(200, 2), (404, 1)], ids=["by that route", "by its counters"]
+    ("status", "clients"),
+    [(200, 2), (404, 1), pytest.param(404, 2, marks=ONE_SUM)],
+    ids=["by that route", "by its counters", "by counters that another client moves"],
 )
 async def test_requests_that_are_prefilled_together_learn_theirs(status, clients):
     assert all(learned == true for learned, true in await hits_of_rounds(0, 20, (status, status), clients))

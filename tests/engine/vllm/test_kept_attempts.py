@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from lanternfall.protocol.tenants import EVERYONE
 from lanternfall_lab.fuzz.api.world import TENANTS, World, fleet_of_engines
 from tests.engine.vllm.test_continuing import CALLS, NONE, PROMPT, SEEDED, Reader, run
+from tests.known_issues import failing
 
 LONG, SLOW_S = SEEDED | {"max_tokens": 3000}, 0.3
 RESUMABLE = {"X-Resumable": 1}
@@ -208,3 +209,15 @@ def test_a_client_that_has_left_for_good_stops_it_at_once_at_any_scheduler(sched
         assert answer["usage"]["completion_tokens"] == len(reader.reply["token_ids"])
 
     run(story, NONE, fleet=limited(max_streams=1))
+
+
+@pytest.mark.parametrize("says_so", [True, failing(False)], ids=["our client", "that of 0.4.0"])
+def test_a_client_that_has_left_for_good_has_its_place_back_as_soon_as_in_0_4_0(says_so):
+    async def story(world):
+        reader = await hang_up(world)
+        if says_so:
+            await stop(world, reader.event_ids[-1])
+        await asyncio.sleep(12)
+        assert (await ask(world)).status == 200
+
+    run(story, NONE, fleet=limited(max_streams=1), token_s=SLOW_S)

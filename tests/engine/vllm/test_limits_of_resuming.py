@@ -6,6 +6,7 @@ import pytest
 
 from lanternfall.api.resume.kept import CompletedReplies
 from lanternfall_lab.fuzz.api.world import STORE, run_in_virtual_time
+from tests.api.test_resumes_after_restarts import long_client
 from tests.engine.vllm.test_rival_replies import TOKEN_S, forget_replies, read_from, slow_client
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/limits-of-resuming.md")
@@ -15,6 +16,18 @@ def seeded_client(world):
     client = slow_client(world)
     client.body |= {"seed": 7}
     return client
+
+
+def test_a_seeded_reply_goes_on_however_long_its_client_was_away():
+    async def story(world):
+        client, (one, *_) = long_client(world), world.schedulers
+        client.body |= {"seed": 7, "max_tokens": 400, "ignore_eos": True}
+        await read_from(client, one, None, 40 * TOKEN_S)
+        await asyncio.sleep(65)
+        await read_from(client, one, -1, 45)
+        return client.ending
+
+    assert run_in_virtual_time(0, story) == "completed"
 
 
 def test_the_end_of_a_billed_reply_can_be_fetched_once_its_copies_are_gone(monkeypatch):

@@ -104,6 +104,7 @@ HIDDEN = pytest.mark.xfail(
         ({}, True, ""),
         ({"tool_choice": "required"}, False, ""),
         ({}, False, "?flag=all&flag=--tool-call-parser=hermes"),
+        pytest.param({}, False, "", marks=HIDDEN),
         pytest.param({"tools": TOOLS}, False, "?flag=all&flag=--tool-call-parser=hermes", marks=HIDDEN),
     ],
 )

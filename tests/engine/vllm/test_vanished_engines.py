@@ -228,6 +228,18 @@ def test_so_is_a_stream_that_is_lost_while_its_engine_has_a_queue(own_calls):
     assert world_of(engine_url(0), token_s=0.05, running=1, waiting=1, preemptions=0).run(story)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A preempted stream is silent too.")
+def test_so_is_one_whose_engine_then_preempts_another_request():
+    async def story(world):
+        asking = asyncio.create_task(ask(world, [1, 2], 100))
+        await lose_the_first_call(world.engines[0], "made_tokens")
+        world.engines[0].preemptions = 1
+        await asyncio.wait([asking], timeout=60)
+        return asking.done() and asking.result().is_exact
+
+    assert world_of(engine_url(0), token_s=0.05, running=1, waiting=1, preemptions=0).run(story)
+
+
 def test_a_stream_that_its_engine_counts_may_be_silent_for_long():
     async def story(world):
         asking, engine = asyncio.create_task(ask(world, [1, 2], 100)), world.engines[0]

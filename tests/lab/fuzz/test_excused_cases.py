@@ -17,6 +17,7 @@ from lanternfall_lab.fuzz.api.world import STORE, World, engine_url, run_in_virt
 from tests.api.test_across_regions import world_of
 from tests.api.test_resumes_after_restarts import long_client
 from tests.engine.vllm.test_rival_replies import TOKEN_S, forget_replies, last_answer, read_from
+from tests.known_issues import failing
 
 
 @pytest.mark.parametrize(("counts", "ending"), [(True, "completed"), (False, "resume_mismatch")])
@@ -122,7 +123,8 @@ def test_a_client_that_left_while_its_first_token_was_on_its_way_can_resume_with
     assert run_in_virtual_time(0, story) == "completed"
 
 
-def test_a_longer_reply_that_a_retired_trio_saved_is_the_one_that_is_billed():
+@pytest.mark.parametrize("adds_corrections", [True, failing(False)])
+def test_a_longer_reply_that_a_retired_trio_saved_is_the_one_that_is_billed(adds_corrections):
     """The verdict does not wait for that trio, so a correction adds the rest."""
 
     async def story(world):
@@ -150,7 +152,7 @@ def test_a_longer_reply_that_a_retired_trio_saved_is_the_one_that_is_billed():
             pytest.fail("The bill must at least be marked as in doubt.")
         await asyncio.sleep(20)
         (correction,) = (await exports.read(world))["corrections"]
-        assert billed + correction["completion_tokens"] == len(client.tokens)
+        assert billed + adds_corrections * correction["completion_tokens"] == len(client.tokens)
 
     fleet = world_of(east=1, west=1).fleet
     regions = [
