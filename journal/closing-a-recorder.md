@@ -11,7 +11,7 @@ showed the second.
 | Only a trio's last pod closes | Built earlier. Any other node that left was waited for |
 | A peer goes on marking for the stopped recorder | Not built. A peer's cut-off former machine would be a quorum by itself, and so could give wrong verdicts |
 | The first node to stop closes, with a peer's vote | Built and undone. [Every restart then risked resumes](bugs/bug-closed-scheduler-saves-no-resume.md) |
-| The first pod to stop closes, with a peer's vote | Chosen for pods that are rented or drained. [Others return as schedulers do](bugs/bug-closed-scheduler-saves-no-resume.md) |
+| The first pod to stop closes, with a peer's vote | Chosen. [To spare pods that nobody rents was undone](bugs/bug-closed-scheduler-saves-no-resume.md) |
 
 A peer gives one vote at a time, so two recorders stay able to start without the store. The vote is on the voter's disk before
 the recorder closes. That also ended a known way to a wrong verdict, in which a closed pod returned on an old disk before its

@@ -32,4 +32,6 @@ On vLLM the tester's case now gave the exact reply in two runs of two, after gap
 
 **Given up.** Beside another silent call, or another client's, the counts do not say which call is lost, or that any is. The attempt to do without the counts, above, failed sound streams. To send a second copy beside the first was not built: it needs memory that a busy pod has promised to others, and it would double every long unstreamed reply on an engine with no fault.
 
-**Without the counts of requests.** Two other signs need none. An engine takes calls in order, so a call that has given no token for 14 s, and that a later probe passes, is made again 4 s later. That costs a sound call little, since its chunks stay cached, and the wait grows as before. A stream that has begun is owed a token at each step unless it is preempted, and `vllm:num_preemptions_total` says whether any was. So it is made again if it has been silent for 30 s, that count has stood still since before its last token, and a probe passes it. That wait is long, since a proxy may buffer a stream that could not be made again. Both xfails now pass, and `test_so_may_one_that_it_has_preempted_for_any_time` guards the case on which the earlier attempt failed. Neither rule was run on vLLM with a proxy. An unstreamed passthrough has neither sign, and a call with images or an adapter may rightly be passed, so those stay as they were.
+**Without the counts of requests.** A stream that has begun is owed a token at each step unless it is preempted, and `vllm:num_preemptions_total` says whether any was. So it is made again if it has been silent for 30 s, that count has stood still since before its last token, and a probe passes it. That wait is long, since a proxy may buffer a stream that could not be made again. `test_so_may_one_that_it_has_preempted_for_any_time` guards the case on which the earlier attempt failed. That rule was not run on vLLM with a proxy, and an unstreamed passthrough gives no such sign.
+
+To make a call again if it has given no token for 14 s, and a later probe passes it, was built and undone. A model that tested it on vLLM with `--long-prefill-token-threshold` showed that the probe passes every long prefill. A sound prefill was cancelled in two runs of two, and with prefix caching its second try was billed with 896 cached tokens. `test_a_long_prefill_that_probes_pass_is_made_once` guards that case.

@@ -14,7 +14,6 @@ from lanternfall.records.roster import listed_trios
 from lanternfall.records.trios import planned_trios
 from lanternfall.runtime.store import StoreAway
 from lanternfall_lab.emulation.memory_log import MemoryLog
-from tests.known_issues import failing
 from tests.records.recorders import FIRST, HOME, LAPTOP, OLD_TWIN, SECOND, STORE, Fleet, one_region, running
 
 SMALL = replace(
@@ -57,7 +56,7 @@ def test_a_crash_after_a_recorders_pod_was_drained_leaves_no_gap():
         assert is_covered_since(rig, since_ms)
 
 
-@pytest.mark.parametrize("is_by_operator", [True, failing(False)], ids=["drained", "signalled"])
+@pytest.mark.parametrize("is_by_operator", [True, False], ids=["drained", "signalled"])
 def test_nor_does_one_after_the_first_of_two_such_pods_was(is_by_operator):
     with running(one_region(1, 0)) as rig:
         since_ms, (_, first, second) = rig.now_ms(), planned_trios(rig.fleet)[0].recorders
@@ -93,7 +92,7 @@ def test_pods_that_restart_without_the_store_save_resumes(how):
             rig.start(name)
         rig.wait(3.0)
         assert rig.save(FIRST, rig.fact(rig.request(allowed_ms=3000), leg=5, rank=1))
-        assert rig.records[pods[0]].recorder.is_caught_up == (how != "drained with the store")
+        assert rig.records[pods[0]].recorder.is_caught_up != how.endswith("with the store")
 
 
 @pytest.mark.parametrize("gone", [(SCHEDULER, POD), (POD, GATE), (SCHEDULER, GATE)], ids="+".join)
@@ -498,6 +497,7 @@ def test_a_recorder_that_restarts_without_the_store_saves_resumes_with_one_peer(
         assert rig.save(SCHEDULER, rig.fact(rig.request(allowed_ms=3000), leg=5, rank=1))
 
 
+@CLOSED
 def test_so_does_a_pod_that_no_controller_rents():
     with running(one_region(1, 0)) as rig:
         _, restarted, dead = planned_trios(rig.fleet)[0].recorders

@@ -10,10 +10,9 @@ machine that it replaces may only be cut off. So it counts for nothing until bot
 A run that stops in order ships all that it has, and says so on its disk. The next then speaks for the pause too,
 if a peer confirms that no run came between them. One that the log lacks needed both peers, so either would know.
 
-A pod that is rented or drained may never come back, so it also closes as it stops (see `closures`). So does the
-second of a trio to stop, the last if the operator drained it, and any node of a trio that a peer has left, or that
-the operator is removing. The others tell the log that they have stopped, by which a trio that leaves the fleet
-file is retired (see `roster`).
+A pod may never come back, so it also closes as it stops (see `closures`). So does the second of a trio to stop, the
+last if the operator drained it, and any node of a trio that a peer has left, or that the operator is removing. The
+others tell the log that they have stopped, by which a trio that leaves the fleet file is retired (see `roster`).
 """
 
 import asyncio
@@ -89,12 +88,9 @@ class Marker:
         source: MarkSource,
         shipped_through_ms: Callable[[], int],
         has_backlog: Callable[[], bool],
-        *,
-        is_rented: bool,
     ) -> None:
         """`shipped_through_ms` gives the time up to which the log has all that was taken, or 0 if none is known."""
         self._has_backlog = has_backlog
-        self._is_rented = is_rented
         self._io = io
         self._shipped_through_ms = shipped_through_ms
         self._trio = trio
@@ -293,7 +289,7 @@ class Marker:
         ]
         if is_drained and self._peers and not running and len(coverage.open_trios()) > 1:
             return True
-        is_needed = len(running) == 1 or (self._io.me.role in POD_ROLES and (is_drained or self._is_rented))
+        is_needed = self._io.me.role in POD_ROLES or len(running) == 1
         if not (is_needed and self._peer_times_ms()) or self._closures.names:
             return False
         self._asks_to_close, asked_s = True, self._io.now_s()

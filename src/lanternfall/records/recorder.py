@@ -69,15 +69,7 @@ class Recorder:
         self._far_copies = far_copies
         self._limits = limits or SpoolLimits()
         self._marker = Marker(
-            node.io,
-            trio,
-            clock,
-            disk,
-            shipper,
-            source,
-            self._shipped_through_ms,
-            self._has_backlog,
-            is_rented=node.config.fleet.controllers > 0,
+            node.io, trio, clock, disk, shipper, source, self._shipped_through_ms, self._has_backlog
         )
         self._spool: Spool | None = None  # None while it does not hold the disk.
         self._courier: Courier | None = None

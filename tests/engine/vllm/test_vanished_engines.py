@@ -264,7 +264,19 @@ def test_so_may_one_that_it_has_preempted_for_any_time():
     assert world_of(engine_url(0), token_s=0.05, running=1, preemptions=0).run(story) == (True, 1)
 
 
-def test_so_is_a_call_that_a_busy_engine_loses_before_its_first_token():
+def test_a_long_prefill_that_probes_pass_is_made_once():
+    async def story(world):
+        engine = world.engines[0]
+        engine.prefill_s, asking = 40.0, asyncio.create_task(ask(world, [1, 2], 100))
+        await asyncio.sleep(0.5)
+        engine.prefill_s = 0.0
+        return (await asking).is_exact, [call.get("max_tokens") for call in engine.calls].count(100)
+
+    assert world_of(engine_url(0), running=1, preemptions=0).run(story) == (True, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A long prefill is silent too.")
+def test_a_call_that_a_busy_engine_loses_before_its_first_token_is_made_again():
     async def story(world):
         asking = asyncio.create_task(ask(world, [1, 2], 100))
         await lose_the_first_call(world.engines[0], "calls")

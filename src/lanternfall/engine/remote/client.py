@@ -197,7 +197,6 @@ class EngineClient(ABC):
         self.known_processes: set[str] = set()  # Those that came with the engine's present `Start`.
         self.stranger_s = -inf  # When a call was last answered by any other, or by one that gave no name.
         self.open_calls: set[object] = set()  # For completions.
-        self.unanswered_since_s: dict[object, float] = {}  # By task, until its call gives a token.
         self.overflow = Overflow()
         self._aborting: set[asyncio.Task[None]] = set()
         self._session = aiohttp.ClientSession(
@@ -384,21 +383,18 @@ class EngineClient(ABC):
         """
         era = self.leases.era()
         body = body_with((salt + era).hex())
-        call, caller = object(), asyncio.current_task()
+        call = object()
         is_checked = False
 
         def check_cache() -> None:
             nonlocal is_checked
             if not is_checked:
-                self.unanswered_since_s.pop(caller, None)
                 self.leases.finish(call, era)
                 is_checked = True
 
         if handoff:
             self.leases.begin(call, handoff)
         self.open_calls.add(call)
-        if not (adapter or image_chat):  # Those may wait for a slot or an encoder, while later calls pass.
-            self.unanswered_since_s[caller] = time.monotonic()
         try:
             async with self._call("POST", path, queues=True, **json_request(body, image_chat)) as response:
                 if salt != PROBE_SALT:
@@ -406,7 +402,6 @@ class EngineClient(ABC):
                 yield response, check_cache
         finally:
             self.open_calls.discard(call)
-            self.unanswered_since_s.pop(caller, None)
             if self.leases.is_unfinished(call) and not self._session.closed:
                 self._aborting.add(task := asyncio.create_task(self._see_aborted(call, era)))
                 task.add_done_callback(self._aborting.discard)

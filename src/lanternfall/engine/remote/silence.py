@@ -19,8 +19,7 @@ log = logging.getLogger(__name__)
 MIN_REVIVAL_S = 2.0
 _UNCOUNTED_SILENCE_S = 4.0  # Longer, since a busy engine's counts can be short by chance.
 _PATIENCE_GROWTH, _PATIENCE_LASTS_S = 4, 600.0
-# With no count to go by. A call with no token loses little if it is made again, and a stream may lose all.
-_PASSED_CALL_S, _PASSED_STREAM_S = 10.0, 30.0
+_PASSED_STREAM_S = 30.0  # With no count to go by. It is long, since a stream that is given up may lose all.
 
 
 class SilenceWatch:
@@ -56,7 +55,7 @@ class SilenceWatch:
         One may still be only slow on its way there. So the wait grows each time, until it outlasts any such delay.
         """
         others = [each for each in sequences if not (each.is_owed_tokens or each.is_compiling)]
-        wait_s = self._wait_s
+        wait_s = self._patience_s if self._io.now_s() < self._patient_until_s else _UNCOUNTED_SILENCE_S
 
         def fail_if_uncounted(
             sequence: RemoteSequence, task: asyncio.Task[None] | None, outputs: int
@@ -68,26 +67,22 @@ class SilenceWatch:
         self._watch_for_silence(others, wait_s, fail_if_uncounted)
 
     def on_scrape(self, sequences: list[RemoteSequence], preemptions: float | None) -> None:
-        """Watches the requests that have long been silent, since an engine with other work never counts too few.
+        """Watches the streams that have long been silent, since an engine with other work never counts too few.
 
-        It takes calls in order, so one that a later probe passes is lost, or slow on its way. And
-        each of its steps gives a token to every stream that it has not preempted.
+        Each of its steps gives a token to every stream that has begun, unless it has preempted that one.
         """
         if preemptions is None or preemptions != self._preemptions:
             self._preemptions, self._preempted_s = preemptions, time.monotonic()
-        wait_s = self._wait_s
 
         def is_overdue(sequence: RemoteSequence) -> bool:
             if (
                 sequence.is_compiling
+                or not sequence.is_owed_tokens
                 or not sequence.task
                 or sequence.task.done()
                 or self._client.overflow.waiting
             ):
                 return False
-            if not sequence.is_owed_tokens:
-                since_s = self._client.unanswered_since_s.get(sequence.task, inf)
-                return time.monotonic() > max(since_s, self._back_s) + _PASSED_CALL_S + wait_s
             # A frontend that needs messages may hold events back while it parses a call.
             may_rest = sequence.deltas and self._client.chat_route.needs_messages
             may_rest = may_rest or sequence.output_s < self._preempted_s + MIN_REVIVAL_S
@@ -95,16 +90,10 @@ class SilenceWatch:
 
         def fail_if_passed(sequence: RemoteSequence, task: asyncio.Task[None] | None, outputs: int) -> None:
             if task is sequence.task and is_overdue(sequence):
-                if not outputs:
-                    self._grow_patience(wait_s)
                 self._fail_if_silent(sequence, task, outputs)
 
         if not self._watching and (overdue := list(filter(is_overdue, sequences))):
             self._watch_for_silence(overdue, _UNCOUNTED_SILENCE_S, fail_if_passed)
-
-    @property
-    def _wait_s(self) -> float:
-        return self._patience_s if self._io.now_s() < self._patient_until_s else _UNCOUNTED_SILENCE_S
 
     def _grow_patience(self, waited_s: float) -> None:
         self._patience_s = _PATIENCE_GROWTH * waited_s
