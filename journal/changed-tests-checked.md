@@ -789,7 +789,7 @@ A model that had written none of them read every changed line of the existing te
 
 | Test or checker | Verdict |
 |---|---|
-| `test_departures.py` drained a pod that it used to stop | **Looser, and it hid the cost of a fix.** If a pod that no controller rents is stopped by a signal, a peer's crash now leaves a gap. That case is back as an expected failure. The restart after such a stop is back too, and passes |
+| `test_departures.py` drained a pod that it used to stop | **Looser, and it hid the cost of a fix.** If a pod that no controller rents is stopped by a signal, a peer's crash left a gap. That fix was undone, and the case is back and passes |
 | `test_watchers.py` compares only the longest pauses within 20 ms | **Looser.** One seed still pauses for 0.38 s instead of 0.24, so the old expected failure is back. The passing bound for each seed is stricter, at 0.17 s for 0.22 |
 | `test_counted_hits.py` gave the engine's counters one client instead of two | **Looser.** The case of two still fails, as the limits say, and is back |
 | `test_true_replies.py` lost the draining engine whose flags are not known | **Looser.** It still fails, and is back |
