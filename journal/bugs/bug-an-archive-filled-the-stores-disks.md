@@ -11,6 +11,6 @@ Without its server, a node learns of no release, and so drops no file. There was
 
 **Test.** `test_an_archive_leaves_the_live_log_its_room_and_goes_on_once_some_is_released`, in `tests/cluster/store/archive/test_archiver.py`.
 
-**Cost.** On a disk that is nearly full, an archive holds up to 5.5 GiB less. A disk under twice the log's size cannot archive all of the live log, so its backups fail.
+**Cost.** On a disk that is nearly full, an archive holds up to 5.5 GiB less. A disk under twice the log's size cannot archive all of the live log, so its backups fail. A model that tested the upgrade showed that in two runs of two, with a log of 512 MiB on a disk of 860 MiB, where 0.4.0 went on. A restore from the bucket then had usage that was over two minutes old. That is open. Released files could be dropped while they are still live, once a bucket or a peer has them.
 
 **What failed.** With only the room kept, the test's log filled and never moved again. That showed the second fault.

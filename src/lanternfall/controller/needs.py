@@ -111,6 +111,9 @@ class Cover:
     def is_at_its_floor(self, owed: Owed) -> bool:
         return self._pods[owed][_State.SERVING] <= owed.floor_pods
 
+    def is_under_its_floor(self, owed: Owed) -> bool:
+        return self._count(owed) < owed.floor_pods
+
     def end_turns(self, rows: Sequence[Owed]) -> None:
         """For the rest of this decision, those needs rely on no pod."""
         self._yielding.update(rows)

@@ -3,7 +3,7 @@
 It rents one where it can. Where it cannot, it takes a pod that no need relies on. If every pod that would do is
 relied on, it first gets one of those a successor in the same way, and takes it at a later decision. If
 that cannot be done either, the needs take long turns on the pod. A floor never yields, so it is first given the pod
-of a need whose turn is over.
+of a need whose turn is over. A floor that lacks a pod ends a turn at once.
 """
 
 import math
@@ -105,8 +105,11 @@ class Provisioner:
         lacking = [owed for owed in table if cover.may_claim(owed)]
         for owed in sorted(lacking, key=self._history.overdue_s, reverse=True):
             is_due = owed.need in self._history.claiming and cover.may_claim(owed)
-            if is_due and not self._take(owed, set()) and self._history.overdue_s(owed):
-                self._take_a_turn(owed)
+            if is_due and not self._take(owed, set()):
+                if self._history.overdue_s(owed):
+                    self._take_a_turn(owed)
+                elif cover.is_under_its_floor(owed) and not self._history.moving:
+                    self._end_a_turn(owed)
         self._history.claiming = {owed.need for owed in lacking}
         # The dealer weighs only the time that requests wait, which is little if their deadlines are short.
         left_out = [owed for owed in table if not owed.is_in_turn and self._history.overdue_s(owed)]
@@ -231,13 +234,14 @@ class Provisioner:
                 return
 
     def _end_a_turn(self, owed: Owed, away_from: Source | None = None) -> bool:
-        """Gives it the pod whose turn has lasted longest, if that is long enough."""
+        """Gives it the pod whose turn has lasted longest, if that is long enough. A floor waits for no turn."""
         cover, options = self._cover, []
+        least_s = -math.inf if cover.is_under_its_floor(owed) else _TURN_S
         for pod, source in self._worth_a_turn(owed):
             holders = cover.relying_on(pod)
             if source != away_from and holders and not any(map(cover.is_at_its_floor, holders)):
                 options.append((min(map(self._history.turn_s, holders)), pod, source, holders))
-        if not options or (longest := max(options, key=lambda each: each[0]))[0] <= _TURN_S:
+        if not options or (longest := max(options, key=lambda each: each[0]))[0] <= least_s:
             return False
         _, pod, source, holders = longest
         cover.end_turns(holders)
