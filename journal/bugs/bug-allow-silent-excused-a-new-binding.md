@@ -14,3 +14,5 @@ Release 0.4.0 takes such a name for a key that nobody has, and carries it on too
 **Test.** `tests/cluster/test_withdrawn_rights.py`, and live, `test_a_scheduler_that_the_store_has_dropped_is_named_by_publish_and_serves_without_the_store` in `tests/cluster/test_without_up.py`.
 
 **Cost.** Such an upgrade fails while a scheduler is down, and so do later ones until that confirms, even if they lift the restriction again. `--force` overrides that.
+
+**Later.** A model that tested this fix showed that it compared tenants only by id. A key that moved to a bound tenant, and a removed tenant that a gateway reaches without its keys, were still excused. Each key is now compared with its last holder, and such a removal counts too.

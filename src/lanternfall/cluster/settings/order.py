@@ -121,10 +121,16 @@ def keys_of(fleet: Fleet, secret: bytes) -> frozenset[str]:
 def withdrawn_rights(old: Fleet, new: Fleet) -> set[str]:
     """Names what a publication restricts. Like a removed key, each must reach every scheduler."""
     before, everywhere = {tenant.id: tenant for tenant in old.tenants}, old.region_named.keys()
-    tenants = {
-        f"tenant {each.id}" for each in new.tenants if not each.keeps_rights_of(before.get(each.id, each))
+    holders = {key: tenant for tenant in old.tenants for key in tenant.key_sha256}
+    ids = {
+        each.id
+        for each in new.tenants
+        for was in (before.get(each.id), *map(holders.get, each.key_sha256))
+        if was and not each.keeps_rights_of(was)
     }
-    return tenants | {
+    if any(each.may_act_for for each in old.tenants):  # A gateway reaches a tenant without its keys.
+        ids |= before.keys() - {each.id for each in new.tenants}
+    return {f"tenant {each}" for each in ids} | {
         f"model {model.name}"
         for model in new.served_models
         if (was := old.model_named.get(model.name))
